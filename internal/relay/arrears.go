@@ -64,13 +64,13 @@ func (a account) retold(now units.Instant) account {
 type Accounts map[string][]account
 
 // Accounts returns those of one camera, or of all if none is named.
-func (r *Relay) Accounts(now units.Instant, camera string) Accounts {
+func (m *machine) Accounts(now units.Instant, camera string) Accounts {
 	names, all := []string{camera}, Accounts{}
 	if camera == "" {
-		names = slices.Collect(maps.Keys(r.ledger))
+		names = slices.Collect(maps.Keys(m.ledger))
 	}
 	for _, name := range names {
-		for _, a := range r.ledger.of(now, name) {
+		for _, a := range m.ledger.of(now, name) {
 			all[name] = append(all[name], a.retold(now))
 		}
 	}
@@ -100,8 +100,8 @@ func (r *Relay) TakeAccounts(now units.Instant, all Accounts) {
 }
 
 // Creditors returns the peers that the Bus says have an encoder behind. It does not say how long that word takes.
-func (r *Relay) Creditors(now units.Instant) (peers []session.Address) {
-	for _, accounts := range r.ledger {
+func (m *machine) Creditors(now units.Instant) (peers []session.Address) {
+	for _, accounts := range m.ledger {
 		for _, a := range accounts {
 			if a.from != "" && len(a.Streams) > 0 && now.Sub(a.at) < slowestBus && !slices.Contains(peers, a.from) {
 				peers = append(peers, a.from)

@@ -29,33 +29,33 @@ type audit struct {
 // AuditCamera asks every peer about a stock encoder that has called, since the Bus may only just have failed.
 // Its answer is to wait for the round, which is of those that are known not to be heard. It leaves out those
 // that have been waited for as long already: a wait puts an encoder that paces itself behind, and so darkens it.
-func (r *Relay) AuditCamera(now units.Instant, camera string) *cluster.Round {
+func (m *machine) AuditCamera(now units.Instant, camera string) *cluster.Round {
 	awaited := func(peer session.Address) bool {
-		return !r.hears(now, peer) && r.cluster.Unanswered(now, peer, cluster.AboutDelays) < auditAwaited
+		return !m.hears(now, peer) && m.cluster.Unanswered(now, peer, cluster.AboutDelays) < auditAwaited
 	}
-	r.cluster.AskAboutDelays(now, camera, 0, func(peer session.Address) bool { return !awaited(peer) })
-	return r.cluster.AskAboutDelays(now, camera, auditAwaited, awaited)
+	m.cluster.AskAboutDelays(now, camera, 0, func(peer session.Address) bool { return !awaited(peer) })
+	return m.cluster.AskAboutDelays(now, camera, auditAwaited, awaited)
 }
 
-func (r *Relay) hears(now units.Instant, peer session.Address) bool {
-	return !r.cluster.Isolated(now) && r.cluster.Current(now, peer)
+func (m *machine) hears(now units.Instant, peer session.Address) bool {
+	return !m.cluster.Isolated(now) && m.cluster.Current(now, peer)
 }
 
-func (r *Relay) keepAuditing(now units.Instant) {
-	a := &r.audit
+func (m *machine) keepAuditing(now units.Instant) {
+	a := &m.audit
 	if a.asked == nil {
-		a.nextAt, a.asked = now.Add(r.cluster.Beat()), map[session.Address]bool{}
+		a.nextAt, a.asked = now.Add(m.cluster.Beat()), map[session.Address]bool{}
 	}
-	if now.Sub(r.reach.began) < catchingUp {
-		r.cluster.AuditDelays(now, func(peer session.Address) (isNew bool) {
+	if now.Sub(m.reach.began) < catchingUp {
+		m.cluster.AuditDelays(now, func(peer session.Address) (isNew bool) {
 			isNew, a.asked[peer] = !a.asked[peer], true
 			return isNew
 		})
 	}
 	if now >= a.nextAt {
-		a.nextAt = now.Add(r.cluster.Beat())
-		creditors := r.Creditors(now)
-		r.cluster.AskAboutDelays(now, "", 0, func(peer session.Address) bool { return slices.Contains(creditors, peer) })
-		r.cluster.AuditDelays(now, func(peer session.Address) bool { return !r.hears(now, peer) && !slices.Contains(creditors, peer) })
+		a.nextAt = now.Add(m.cluster.Beat())
+		creditors := m.Creditors(now)
+		m.cluster.AskAboutDelays(now, "", 0, func(peer session.Address) bool { return slices.Contains(creditors, peer) })
+		m.cluster.AuditDelays(now, func(peer session.Address) bool { return !m.hears(now, peer) && !slices.Contains(creditors, peer) })
 	}
 }

@@ -157,8 +157,8 @@ func (r *Relay) dearestPublisher(now units.Instant) (dearest *holder, load float
 }
 
 // holdsBackCamera reports whether a publisher must wait, since its token's cameras have lately saturated a loop.
-func (r *Relay) holdsBackCamera(now units.Instant, token session.Holder) bool {
-	h := r.holders.byToken[token]
+func (m *machine) holdsBackCamera(now units.Instant, token session.Holder) bool {
+	h := m.holders.byToken[token]
 	if h == nil || h.givenBack.load == 0 || now.Sub(h.givenBack.at) >= pacedFor {
 		return false
 	}
@@ -166,7 +166,7 @@ func (r *Relay) holdsBackCamera(now units.Instant, token session.Holder) bool {
 	if now.Sub(g.at) < easyFor {
 		upTo = easy
 	}
-	left := r.leftUnder(upTo)
+	left := m.leftUnder(upTo)
 	if now < g.nextAt || left < g.load || g.isNearRelapse(now, h.sessions) {
 		return true
 	}
@@ -175,13 +175,13 @@ func (r *Relay) holdsBackCamera(now units.Instant, token session.Holder) bool {
 }
 
 // leftUnder returns the share of a loop by which the relay has been under a limit in the last second.
-func (r *Relay) leftUnder(l limit) float64 {
+func (m *machine) leftUnder(l limit) float64 {
 	least, cores := 1.0, 0.0
-	for _, loop := range r.loops {
+	for _, loop := range m.loops {
 		least, cores = min(least, loop.strain.means[0].Loop), cores+loop.strain.means[0].Cores
 	}
-	if r.config.Cores == 0 {
+	if m.config.Cores == 0 {
 		return l.loop - least
 	}
-	return min(l.loop-least, l.cores*float64(r.config.Cores)-cores)
+	return min(l.loop-least, l.cores*float64(m.config.Cores)-cores)
 }

@@ -36,20 +36,20 @@ type presence struct {
 }
 
 // changedAt returns when the cluster's membership was first seen to be as it is.
-func (r *Relay) changedAt(now units.Instant) units.Instant {
-	c := &r.calm
-	if version := r.cluster.Version(); version != c.version {
+func (m *machine) changedAt(now units.Instant) units.Instant {
+	c := &m.calm
+	if version := m.cluster.Version(); version != c.version {
 		c.version, c.changed = version, now
 	}
 	return c.changed
 }
 
 // leftAt returns when a relay that is out of service was first seen to be so, whatever others have done since.
-func (r *Relay) leftAt(now units.Instant, relay session.Address) units.Instant {
-	if seen := r.calm.relays[relay]; seen.at != 0 && !seen.usable {
+func (m *machine) leftAt(now units.Instant, relay session.Address) units.Instant {
+	if seen := m.calm.relays[relay]; seen.at != 0 && !seen.usable {
 		return seen.at
 	}
-	return r.changedAt(now)
+	return m.changedAt(now)
 }
 
 // reviewCalm notes which of the fleet's relays have come or gone, are out of touch, or are impaired and yet in service.

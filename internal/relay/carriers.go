@@ -33,18 +33,18 @@ func (rec *record) retell(now units.Instant, most int) (kept []report) {
 }
 
 // learn takes what was retold at some time.
-func (r *Relay) learn(now, then units.Instant, camera string, kept []report) {
+func (m *machine) learn(now, then units.Instant, camera string, kept []report) {
 	oldest := units.Never
 	for _, k := range kept {
 		e := k.observation(then)
-		if c := r.cameras[camera]; c != nil {
+		if c := m.cameras[camera]; c != nil {
 			c.secondGuess(now, e)
 		}
-		if e.retold = true; e.encoder.First != 0 && now.Sub(e.at) < rememberFor && r.record(now, camera).encoders.merge(e) {
+		if e.retold = true; e.encoder.First != 0 && now.Sub(e.at) < rememberFor && m.record(now, camera).encoders.merge(e) {
 			oldest = min(oldest, e.at)
 		}
 	}
-	if c := r.cameras[camera]; c != nil {
+	if c := m.cameras[camera]; c != nil {
 		c.recallAgain(now, oldest)
 	}
 }
@@ -80,8 +80,8 @@ func (r *Relay) remind(now units.Instant, camera string) {
 }
 
 // showEncoders has those that are seldom told of told of often for a while, so that a newcomer is not taken for one that still sends.
-func (r *Relay) showEncoders(now units.Instant, camera string) {
-	if c := r.cameras[camera]; c != nil {
+func (m *machine) showEncoders(now units.Instant, camera string) {
+	if c := m.cameras[camera]; c != nil {
 		for _, s := range c.sources {
 			s.askedAt = now
 			s.tellOfEncoder(now, false)
@@ -118,9 +118,9 @@ func (c *camera) takeKeepsake(now, arrived units.Instant, keepsake control.Keeps
 }
 
 // Mementos returns what is remembered of the cameras that have a displaced stock encoder. Mostly there are none.
-func (r *Relay) Mementos(now units.Instant) map[string]json.RawMessage {
+func (m *machine) Mementos(now units.Instant) map[string]json.RawMessage {
 	mementos := map[string]json.RawMessage{}
-	for camera, rec := range r.records.byName {
+	for camera, rec := range m.records.byName {
 		all := rec.remembered(now)
 		if slices.ContainsFunc(all, func(e observation) bool { return e.yieldsTo != 0 && (e.encoder.Displaced || len(all) > 1) }) {
 			mementos[camera], _ = json.Marshal(rec.retell(now, maxEncoders))

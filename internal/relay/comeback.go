@@ -139,8 +139,8 @@ func (s *source) stranded() bool {
 }
 
 // dropEncoders says, at the end of a drain, that the stock sources are about to lose their sessions.
-func (r *Relay) dropEncoders(now units.Instant) {
-	for _, c := range r.camerasByName() {
+func (m *machine) dropEncoders(now units.Instant) {
+	for _, c := range m.camerasByName() {
 		for _, s := range c.sources {
 			s.tellOfEncoder(now, true)
 		}

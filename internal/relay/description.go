@@ -26,10 +26,10 @@ func (c *camera) mayHaveHiddenRival(now units.Instant) bool {
 }
 
 // ClusterHearsAll tells an edge's relay until when to believe that no relay of its cluster is silent.
-func (r *Relay) ClusterHearsAll(until units.Instant) { r.edgeLink.clusterWholeUntil = until }
+func (m *machine) ClusterHearsAll(until units.Instant) { m.edgeLink.clusterWholeUntil = until }
 
-func (r *Relay) clusterInDoubt(now units.Instant) bool {
-	return r.isEdge() && now >= r.edgeLink.clusterWholeUntil
+func (m *machine) clusterInDoubt(now units.Instant) bool {
+	return m.isEdge() && now >= m.edgeLink.clusterWholeUntil
 }
 
 // recentSilence spares each camera's review a look at every member.

@@ -53,8 +53,8 @@ func newDirect(now units.Instant, r *Relay, broker session.Bus) *direct {
 }
 
 // Tell sends a message to the Config.Told of a peer, and reports whether there is a direct session to carry it.
-func (r *Relay) Tell(now units.Instant, peer session.Address, message []byte) bool {
-	return r.direct.Tell(now, peer, message)
+func (m *machine) Tell(now units.Instant, peer session.Address, message []byte) bool {
+	return m.direct.Tell(now, peer, message)
 }
 
 // Dial implements mesh.Shell.

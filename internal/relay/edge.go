@@ -47,25 +47,25 @@ func (e *Edge) spares(camera string, inVain time.Duration) []session.Address {
 	return placement.Order(camera, e.Spares())
 }
 
-func (r *Relay) isEdge() bool { return r.config.Edge.Name != "" }
+func (m *machine) isEdge() bool { return m.config.Edge.Name != "" }
 
 // outside reports whether this is an edge's relay, and the other is not of that edge.
-func (r *Relay) outside(relay session.Address) bool {
-	return r.isEdge() && relay != "" && relay != r.config.Address && r.cluster.LastLoad(relay).Address == ""
+func (m *machine) outside(relay session.Address) bool {
+	return m.isEdge() && relay != "" && relay != m.config.Address && m.cluster.LastLoad(relay).Address == ""
 }
 
 // edgeToward returns session.Request.Edge, for an offer to a relay.
-func (r *Relay) edgeToward(relay session.Address) string {
-	if r.outside(relay) {
-		return r.config.Edge.Name
+func (m *machine) edgeToward(relay session.Address) string {
+	if m.outside(relay) {
+		return m.config.Edge.Name
 	}
 	return ""
 }
 
 // butOutsiders leaves its argument as it is.
-func (r *Relay) butOutsiders(relays []session.Address) []session.Address {
-	if !r.isEdge() {
+func (m *machine) butOutsiders(relays []session.Address) []session.Address {
+	if !m.isEdge() {
 		return relays
 	}
-	return slices.DeleteFunc(slices.Clone(relays), r.outside)
+	return slices.DeleteFunc(slices.Clone(relays), m.outside)
 }

@@ -83,8 +83,8 @@ func together(a, b control.SharedLink) control.SharedLink {
 }
 
 // crossings returns this relay's, each way, by name.
-func (r *Relay) crossings(now units.Instant) (ways [2][]crossing) {
-	for _, c := range r.camerasByName() {
+func (m *machine) crossings(now units.Instant) (ways [2][]crossing) {
+	for _, c := range m.camerasByName() {
 		for _, u := range c.upstreams {
 			if u.outside && u.flowing(now) && u.layers != 0 {
 				ways[inward] = append(ways[inward], u.crossing())
@@ -161,11 +161,11 @@ func (c *camera) sharedLink(now units.Instant, way int) control.SharedLink {
 	return link
 }
 
-func (r *Relay) heardOfEdgeLink(now units.Instant, message []byte) error {
+func (m *machine) heardOfEdgeLink(now units.Instant, message []byte) error {
 	word := linkWord{at: now}
 	err := json.Unmarshal(message, &word)
-	if err == nil && r.cluster.Knows(word.From) {
-		r.edgeLink.peers[word.From] = word
+	if err == nil && m.cluster.Knows(word.From) {
+		m.edgeLink.peers[word.From] = word
 	}
 	return err
 }

@@ -17,16 +17,16 @@ import (
 const namesakeFor = 10 * time.Second
 
 // NamesakeUpstream says that the cluster has a publisher of its own under that name.
-func (r *Relay) NamesakeUpstream(now units.Instant, name string) {
-	if c := r.cameras[name]; c != nil {
+func (m *machine) NamesakeUpstream(now units.Instant, name string) {
+	if c := m.cameras[name]; c != nil {
 		c.namesakeUntil = now.Add(namesakeFor)
 	}
 }
 
 // ShowsOwn reports whether a publisher of the edge's has that name there. One that is outranked has not, and is not forwarded.
-func (r *Relay) ShowsOwn(now units.Instant, name string) bool {
-	_, located := r.cluster.Locate(name)
-	return located || r.cameras[name] != nil && r.cameras[name].local(now)
+func (m *machine) ShowsOwn(now units.Instant, name string) bool {
+	_, located := m.cluster.Locate(name)
+	return located || m.cameras[name] != nil && m.cameras[name].local(now)
 }
 
 // connected reports whether a publisher has a session here, be it only a standby.
@@ -145,9 +145,9 @@ func (u *upstream) weighNamesake(now, arrived units.Instant, flowing bool) (usab
 }
 
 // outrankedCameras returns the names in the tokens of the publishers that are connected here in vain, by camera.
-func (r *Relay) outrankedCameras(now units.Instant) map[string]string {
+func (m *machine) outrankedCameras(now units.Instant) map[string]string {
 	names := map[string]string{}
-	for _, c := range r.cameras {
+	for _, c := range m.cameras {
 		for _, s := range c.sources {
 			if now.Sub(s.heard) < standbySilence && c.outranked(now) {
 				names[c.name] = s.name

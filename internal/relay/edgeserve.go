@@ -116,12 +116,12 @@ func (c *camera) outrankedOnEdge(now units.Instant) bool {
 	return !c.local(now) && slices.ContainsFunc(c.downstreams, func(d *downstream) bool { return d.edge.spare })
 }
 
-func (r *Relay) judgeEdgePull(camera string) *session.Refusal {
+func (m *machine) judgeEdgePull(camera string) *session.Refusal {
 	switch {
-	case r.Publishes(camera):
-	case r.draining():
+	case m.Publishes(camera):
+	case m.draining():
 		return busy("this relay is shutting down")
-	case r.reach.cutOff:
+	case m.reach.cutOff:
 		return busy("this relay is cut off from the others")
 	}
 	return nil
@@ -177,16 +177,16 @@ func (c *camera) headOf(now units.Instant, edge string) session.Address {
 }
 
 // unlessBeyondAnEdge takes back the denial of a camera that a silent edge may have. One that is heard cannot be asked, so the denial says how old its word is.
-func (r *Relay) unlessBeyondAnEdge(now units.Instant, camera string, refusal *session.Refusal) *session.Refusal {
+func (m *machine) unlessBeyondAnEdge(now units.Instant, camera string, refusal *session.Refusal) *session.Refusal {
 	if refusal == nil || refusal.Reason != session.NoCamera {
 		return refusal
 	}
-	for _, edge := range r.cluster.SilentEdges(now) {
+	for _, edge := range m.cluster.SilentEdges(now) {
 		if edge.MayPublish(camera) {
 			return &session.Refusal{Reason: session.NotKnown, Detail: fmt.Sprintf("it is not known whether %q is live, since the edge %s has been out of touch; try again", camera, edge.Edge)}
 		}
 	}
-	if age := cluster.EdgeAge(r.cluster.KnownEdges(now), func(edge token.Pass) bool { return edge.MayPublish(camera) }); age > 0 {
+	if age := cluster.EdgeAge(m.cluster.KnownEdges(now), func(edge token.Pass) bool { return edge.MayPublish(camera) }); age > 0 {
 		refusal.Detail += fmt.Sprintf(". On an edge, it may have begun in the last %.0f s", math.Ceil(age.Seconds()))
 	}
 	return refusal

@@ -102,16 +102,16 @@ func (e *egress) perNewcomer() float64 {
 }
 
 // vacatedSeats returns how many viewers have left in the last few seconds. They may be back, as after a hop, and the relay was carrying them with no layer lowered.
-func (r *Relay) vacatedSeats() int { return slices.Max(r.egress.carried[:]) - r.seats.taken }
+func (m *machine) vacatedSeats() int { return slices.Max(m.egress.carried[:]) - m.seats.taken }
 
 // egressSeats returns how many more viewers the limit has room for.
-func (r *Relay) egressSeats() int {
-	e := &r.egress
-	if r.config.Egress == 0 {
+func (m *machine) egressSeats() int {
+	e := &m.egress
+	if m.config.Egress == 0 {
 		return math.MaxInt
 	} else if e.depth > 0 {
 		return 0
 	}
-	left := math.Ceil(float64(r.config.Egress.Times(egressFull)-e.rate) / e.perNewcomer())
-	return max(int(left)-(r.seats.taken-e.seated), 0)
+	left := math.Ceil(float64(m.config.Egress.Times(egressFull)-e.rate) / e.perNewcomer())
+	return max(int(left)-(m.seats.taken-e.seated), 0)
 }

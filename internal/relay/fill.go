@@ -48,13 +48,13 @@ func (r *Relay) Place(request session.Request) (loop int, ok bool) {
 	return r.index, missed == 0
 }
 
-func (r *Relay) firstWithRoom() *Relay {
-	for _, l := range r.loops {
-		if l.weight < r.config.Fill && l.expected().Loop < roomy.loop {
+func (m *machine) firstWithRoom() *Relay {
+	for _, l := range m.loops {
+		if l.weight < m.config.Fill && l.expected().Loop < roomy.loop {
 			return l
 		}
 	}
-	return r.lightest()
+	return m.lightest()
 }
 
 func (c *camera) loopForViewer() *Relay {
@@ -76,8 +76,8 @@ func (c *camera) loopForViewer() *Relay {
 }
 
 // lightest returns the loop with the least weight, of those that are not overworked.
-func (r *Relay) lightest() (best *Relay) {
-	for _, l := range r.loops {
+func (m *machine) lightest() (best *Relay) {
+	for _, l := range m.loops {
 		if (best == nil || l.weight < best.weight) && !l.overworked() {
 			best = l
 		}

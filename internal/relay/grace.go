@@ -9,8 +9,8 @@ import (
 )
 
 // allow returns as much of a grace as the operator does.
-func (r *Relay) allow(grace time.Duration) time.Duration {
-	return min(grace, media.GraceFor(r.config.MaxDelay))
+func (m *machine) allow(grace time.Duration) time.Duration {
+	return min(grace, media.GraceFor(m.config.MaxDelay))
 }
 
 // reviewGrace has the camera's video sent here, and kept, for as long as any delayed viewer can use it. It needs Control.

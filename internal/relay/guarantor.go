@@ -43,9 +43,9 @@ func newGuarantor(r *Relay, id session.ID) *guarantor {
 
 // callIn returns when a viewer may be started whose last relay could otherwise
 // send for wait more. If it names a Bond of ours, that is no longer vouched for.
-func (r *Relay) callIn(now units.Instant, bond control.Bond, wait time.Duration) units.Instant {
+func (m *machine) callIn(now units.Instant, bond control.Bond, wait time.Duration) units.Instant {
 	over := now.Add(wait)
-	g := r.guarantors[bond]
+	g := m.guarantors[bond]
 	if g == nil || wait > longestWait {
 		return over
 	}

@@ -36,8 +36,8 @@ func (r *Relay) far(relay session.Address) bool {
 }
 
 // regional reports whether the relay knows of other regions.
-func (r *Relay) regional() bool {
-	return slices.ContainsFunc(r.regions.nearest, func(region string) bool { return region != "" && region != r.config.Zone.Region() })
+func (m *machine) regional() bool {
+	return slices.ContainsFunc(m.regions.nearest, func(region string) bool { return region != "" && region != m.config.Zone.Region() })
 }
 
 // reviewHead keeps open the pulls of a camera that publishes in another region, and says which of them carry video.

@@ -8,13 +8,13 @@ import (
 )
 
 // reviewHiccups gives back the layers that viewers have lost to a brief fault of this relay's network. See health.Hiccups.
-func (r *Relay) reviewHiccups(now units.Instant, choke health.Choke) {
-	wave := r.health.hiccups.Note(choke)
-	if wave == 0 || r.health.Impaired() != "" {
+func (m *machine) reviewHiccups(now units.Instant, choke health.Choke) {
+	wave := m.health.hiccups.Note(choke)
+	if wave == 0 || m.health.Impaired() != "" {
 		return
 	}
 	// A camera's viewers are in the same wave, so that one keyframe serves them.
-	r.onEachLoop(now, func(l *Relay, now units.Instant) {
+	m.onEachLoop(now, func(l *Relay, now units.Instant) {
 		for _, c := range l.camerasHere() {
 			if int(crc32.ChecksumIEEE([]byte(c.name))%health.Waves) != wave-1 {
 				continue

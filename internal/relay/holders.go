@@ -55,17 +55,17 @@ func newHolders() holders {
 }
 
 // hold counts a session as a token's, if it has one.
-func (r *Relay) hold(id session.ID, token session.Holder, handshaking bool) {
+func (m *machine) hold(id session.ID, token session.Holder, handshaking bool) {
 	if token.ID == "" {
 		return
 	}
-	h := r.holders.byToken[token]
+	h := m.holders.byToken[token]
 	if h == nil {
-		h = &holder{Holder: token, feedback: make([]budget.Account, len(r.loops))}
+		h = &holder{Holder: token, feedback: make([]budget.Account, len(m.loops))}
 	}
-	r.holders.byToken[token], r.holders.bySession[id] = h, h
+	m.holders.byToken[token], m.holders.bySession[id] = h, h
 	if h.count(+1); handshaking {
-		r.holders.handshaking[id] = true
+		m.holders.handshaking[id] = true
 		h.handshakes++
 	}
 }
@@ -88,16 +88,16 @@ func (hs *holders) forget(id session.ID) {
 }
 
 // Renewed counts a session as that of the token which has renewed it.
-func (r *Relay) Renewed(id session.ID, token session.Holder) {
-	if r.holders.bySession[id] == nil {
+func (m *machine) Renewed(id session.ID, token session.Holder) {
+	if m.holders.bySession[id] == nil {
 		return
 	}
-	handshaking := r.holders.handshaking[id]
-	r.holders.forget(id)
-	r.hold(id, token, handshaking)
-	if w, ok := r.parties[id].(*watcher); ok {
+	handshaking := m.holders.handshaking[id]
+	m.holders.forget(id)
+	m.hold(id, token, handshaking)
+	if w, ok := m.parties[id].(*watcher); ok {
 		w.uncountSeat()
-		if w.holder = r.holders.bySession[id]; w.seated {
+		if w.holder = m.holders.bySession[id]; w.seated {
 			w.countSeat()
 		}
 	}
@@ -111,7 +111,7 @@ func (r *Relay) overdrawn(token session.Holder) bool {
 }
 
 // seatShare is how many seats a token can have without borrowing.
-func (r *Relay) seatShare() int { return min(ownShare, (r.config.Capacity+1)/2) }
+func (m *machine) seatShare() int { return min(ownShare, (m.config.Capacity+1)/2) }
 
 func (w *watcher) countSeat() {
 	if h := w.holder; h != nil {
@@ -130,8 +130,8 @@ func (w *watcher) uncountSeat() {
 }
 
 // mayReclaim reports whether a seat is lent that a viewer of h, which may be nil, has a better claim to.
-func (r *Relay) mayReclaim(h *holder) bool {
-	return len(r.holders.borrowers) > 0 && (h == nil || len(h.seated) < r.seatShare())
+func (m *machine) mayReclaim(h *holder) bool {
+	return len(m.holders.borrowers) > 0 && (h == nil || len(h.seated) < m.seatShare())
 }
 
 // hasRoomLent is for a viewer that would be refused for want of a seat or of CPU, and reports whether it may come in a borrower's place.

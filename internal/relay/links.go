@@ -27,9 +27,9 @@ type Link struct {
 }
 
 // links returns those on which the relay sends, by address. It needs all loops held.
-func (r *Relay) links(now units.Instant) []Link {
+func (m *machine) links(now units.Instant) []Link {
 	var pulls []Link
-	for _, c := range r.cameras {
+	for _, c := range m.cameras {
 		pulls = c.appendPulls(pulls, now)
 	}
 	return sumLinks(pulls)
@@ -65,20 +65,20 @@ func sumLinks(pulls []Link) []Link {
 }
 
 // rationLinks has the pulls to each relay climb in turn, for as long as any link shows a limit.
-func (r *Relay) rationLinks(now units.Instant) units.Instant {
+func (m *machine) rationLinks(now units.Instant) units.Instant {
 	pulls := map[session.Address][]*upload.Sender{}
-	for _, c := range r.cameras {
+	for _, c := range m.cameras {
 		for _, d := range c.downstreams {
 			if d.sender != nil {
 				pulls[d.need.From] = append(pulls[d.need.From], d.sender)
 			}
 		}
 	}
-	r.rationing = false
+	m.rationing = false
 	for _, senders := range pulls {
-		r.rationing = upload.TakeTurns(now, senders) || r.rationing
+		m.rationing = upload.TakeTurns(now, senders) || m.rationing
 	}
-	if !r.rationing {
+	if !m.rationing {
 		return units.Never
 	}
 	return now.Add(upload.TurnEvery)

@@ -12,12 +12,12 @@ import (
 // Package cluster decides what is believed of other relays. This file gives it the facts, and carries its questions.
 
 // Cluster returns the relay's part in its cluster. Like the relay, it is for one goroutine.
-func (r *Relay) Cluster() *cluster.Node { return r.cluster }
+func (m *machine) Cluster() *cluster.Node { return m.cluster }
 
-func (r *Relay) hearing() cluster.Hearing {
-	h := cluster.Hearing{ContactAt: r.reach.heard, WokeAt: r.wokeAt()}
-	if r.reach.cutOff {
-		h.CutAt = r.reach.heard.Add(cutAfter)
+func (m *machine) hearing() cluster.Hearing {
+	h := cluster.Hearing{ContactAt: m.reach.heard, WokeAt: m.wokeAt()}
+	if m.reach.cutOff {
+		h.CutAt = m.reach.heard.Add(cutAfter)
 	}
 	return h
 }
@@ -48,31 +48,31 @@ func (m *machine) Peers() []session.Address {
 }
 
 // Relays returns all that clients may be sent to, this one too.
-func (r *Relay) Relays(now units.Instant) []session.Address {
-	aliases := r.cluster.Aliases()
-	peers := slices.DeleteFunc(r.Peers(), func(peer session.Address) bool { return slices.Contains(aliases, peer) })
-	return append(r.butStrangers(now, peers), r.config.Address)
+func (m *machine) Relays(now units.Instant) []session.Address {
+	aliases := m.cluster.Aliases()
+	peers := slices.DeleteFunc(m.Peers(), func(peer session.Address) bool { return slices.Contains(aliases, peer) })
+	return append(m.butStrangers(now, peers), m.config.Address)
 }
 
-func (r *Relay) butStrangers(now units.Instant, relays []session.Address) []session.Address {
-	return r.cluster.WithoutStrangers(now, r.butOutsiders(relays))
+func (m *machine) butStrangers(now units.Instant, relays []session.Address) []session.Address {
+	return m.cluster.WithoutStrangers(now, m.butOutsiders(relays))
 }
 
-func (r *Relay) stranger(now units.Instant, relay session.Address) bool {
-	return r.cluster.State(now, relay) == cluster.Stranger
+func (m *machine) stranger(now units.Instant, relay session.Address) bool {
+	return m.cluster.State(now, relay) == cluster.Stranger
 }
 
-func (r *Relay) outOfReach(now units.Instant, relay session.Address) bool {
-	return r.cluster.State(now, relay) >= cluster.Unreachable
+func (m *machine) outOfReach(now units.Instant, relay session.Address) bool {
+	return m.cluster.State(now, relay) >= cluster.Unreachable
 }
 
-func (r *Relay) lost(now units.Instant, relay session.Address) bool {
-	return r.cluster.State(now, relay) >= cluster.Lost
+func (m *machine) lost(now units.Instant, relay session.Address) bool {
+	return m.cluster.State(now, relay) >= cluster.Lost
 }
 
-func (r *Relay) lastOneLeft(now units.Instant) bool { return r.cluster.AllLeft(now) }
+func (m *machine) lastOneLeft(now units.Instant) bool { return m.cluster.AllLeft(now) }
 
 // isolated reports whether it hears no peer, unless all have left for good, as far as can be told: the operator names none.
-func (r *Relay) isolated(now units.Instant) bool {
-	return r.cluster.Isolated(now) && (slices.ContainsFunc(r.config.Peers, r.cluster.Knows) || !r.lastOneLeft(now))
+func (m *machine) isolated(now units.Instant) bool {
+	return m.cluster.Isolated(now) && (slices.ContainsFunc(m.config.Peers, m.cluster.Knows) || !m.lastOneLeft(now))
 }

@@ -99,10 +99,10 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 }
 
 // heardLastFromOne reports whether exactly one peer answered within a span before the last answer.
-func (r *Relay) heardLastFromOne(span time.Duration) bool {
+func (m *machine) heardLastFromOne(span time.Duration) bool {
 	peers := 0
-	for _, n := range r.neighbours {
-		if n.heard != 0 && r.reach.heard.Sub(n.heard) <= span {
+	for _, n := range m.neighbours {
+		if n.heard != 0 && m.reach.heard.Sub(n.heard) <= span {
 			peers++
 		}
 	}

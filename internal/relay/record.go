@@ -123,17 +123,17 @@ type records struct {
 }
 
 // record returns a camera's, which it makes if need be. With no room for it, that is not kept.
-func (r *Relay) record(now units.Instant, camera string) *record {
-	all := &r.records
+func (m *machine) record(now units.Instant, camera string) *record {
+	all := &m.records
 	if rec := all.byName[camera]; rec != nil {
 		return rec
 	}
 	if now.Sub(all.sweptAt) >= time.Second {
 		all.sweptAt = now
-		maps.DeleteFunc(all.byName, func(name string, rec *record) bool { return r.cameras[name] == nil && len(rec.remembered(now)) == 0 })
+		maps.DeleteFunc(all.byName, func(name string, rec *record) bool { return m.cameras[name] == nil && len(rec.remembered(now)) == 0 })
 	}
 	rec := &record{}
-	if r.cameras[camera] != nil || len(all.byName) < maxNames+len(r.cameras) {
+	if m.cameras[camera] != nil || len(all.byName) < maxNames+len(m.cameras) {
 		all.byName[camera] = rec
 	}
 	return rec

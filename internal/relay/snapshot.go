@@ -161,9 +161,9 @@ func addUp(sum, more reflect.Value) {
 }
 
 // Viewers returns the viewers that are being sent video, by session.
-func (r *Relay) Viewers() []ViewerState {
+func (m *machine) Viewers() []ViewerState {
 	var viewers []ViewerState
-	for _, c := range r.cameras {
+	for _, c := range m.cameras {
 		for _, w := range c.watchers {
 			if w.seated {
 				viewers = append(viewers, w.viewerState())
@@ -238,11 +238,11 @@ func (w *watcher) status() control.Status {
 }
 
 // Publishes reports whether a camera is sending its video to this relay.
-func (r *Relay) Publishes(camera string) bool {
-	c := r.cameras[camera]
+func (m *machine) Publishes(camera string) bool {
+	c := m.cameras[camera]
 	return c != nil && c.claimed && !c.claim.Dry
 }
 
-func (r *Relay) camerasByName() []*camera {
-	return slices.SortedFunc(maps.Values(r.cameras), func(a, b *camera) int { return cmp.Compare(a.name, b.name) })
+func (m *machine) camerasByName() []*camera {
+	return slices.SortedFunc(maps.Values(m.cameras), func(a, b *camera) int { return cmp.Compare(a.name, b.name) })
 }

@@ -72,7 +72,7 @@ func (c *camera) doors(now units.Instant) int {
 }
 
 // spreads reports whether a camera's viewers and standbys are placed by the relays' loads: always with zones, and without them for a crowd.
-func (r *Relay) spreads(name string) bool { return r.zoned() || r.claimOn(name).Doors > 0 }
+func (m *machine) spreads(name string) bool { return m.zoned() || m.claimOn(name).Doors > 0 }
 
 // claimedDoor is the door that the camera's claim names. A large fleet is told of one only for a camera that is hot or moving,
 // since peers know from its beats that a relay has no room. To say so in each claim would cost a look at every relay
@@ -122,17 +122,17 @@ func (r *Relay) placeInRegion(now units.Instant, name string, door session.Addre
 	return spill.Seat(order).Address
 }
 
-func (r *Relay) claimOn(name string) cluster.Claim {
-	if r.Publishes(name) {
-		return r.cameras[name].claim
+func (m *machine) claimOn(name string) cluster.Claim {
+	if m.Publishes(name) {
+		return m.cameras[name].claim
 	}
-	location, _ := r.cluster.Locate(name)
+	location, _ := m.cluster.Locate(name)
 	return location.Claim
 }
 
 // hot reports whether a camera's new viewers are sent to other relays than its own.
-func (r *Relay) hot(name string) bool {
-	claim := r.claimOn(name)
+func (m *machine) hot(name string) bool {
+	claim := m.claimOn(name)
 	return claim.Door != "" || claim.Doors > 0
 }
 

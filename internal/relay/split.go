@@ -29,10 +29,10 @@ type scouting struct {
 }
 
 // sundered reports whether several peers are out of reach. One alone would know itself to be cut off.
-func (r *Relay) sundered(now units.Instant) bool {
+func (m *machine) sundered(now units.Instant) bool {
 	far := 0
-	for _, relay := range r.cluster.OutOfReach(now) {
-		if r.neighbours[relay] != nil { // as is every peer that is gone
+	for _, relay := range m.cluster.OutOfReach(now) {
+		if m.neighbours[relay] != nil { // as is every peer that is gone
 			far++
 		}
 	}

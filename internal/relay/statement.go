@@ -10,18 +10,18 @@ import (
 )
 
 // Statement returns what this relay can say of cameras at first hand.
-func (r *Relay) Statement(now units.Instant) cluster.Statement {
-	t := cluster.Statement{Address: r.config.Address, Here: []string{}, Awaited: r.cluster.Awaited(), JustStarted: r.cluster.JustStarted(now), Videos: map[string]media.Description{}}
-	for name, c := range r.cameras {
-		_, located := r.cluster.Locate(name)
+func (m *machine) Statement(now units.Instant) cluster.Statement {
+	t := cluster.Statement{Address: m.config.Address, Here: []string{}, Awaited: m.cluster.Awaited(), JustStarted: m.cluster.JustStarted(now), Videos: map[string]media.Description{}}
+	for name, c := range m.cameras {
+		_, located := m.cluster.Locate(name)
 		alive := func(s *source) bool { return now.Sub(s.heard) < standbySilence }
 		expected := func(s *source) bool {
 			moved := s.epoch > 1 && alive(s) && now.Sub(s.videoAt) < cluster.ExpectedFor && !s.saysItIsIdle()
 			// As a rule the Bus would have told of video at the other end.
-			return moved || s.standsBy(now) && (located || r.cluster.Unsettled(now) || !r.cluster.Current(now, s.partner))
+			return moved || s.standsBy(now) && (located || m.cluster.Unsettled(now) || !m.cluster.Current(now, s.partner))
 		}
 		switch s := c.publisher(); {
-		case (c.claimed || located) && c.origin(now) == r.config.Address && !c.forsaken(now):
+		case (c.claimed || located) && c.origin(now) == m.config.Address && !c.forsaken(now):
 			t.Here = append(t.Here, name)
 			if video := c.video.Description(now); video != (media.Description{}) {
 				t.Videos[name] = video
@@ -35,7 +35,7 @@ func (r *Relay) Statement(now units.Instant) cluster.Statement {
 			t.Outranked = append(t.Outranked, name)
 		}
 	}
-	for name, until := range r.betweenRuns {
+	for name, until := range m.betweenRuns {
 		if now < until {
 			t.Outranked = append(t.Outranked, name)
 		}

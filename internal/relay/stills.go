@@ -96,8 +96,8 @@ func (r *Relay) PursueStill(now units.Instant, call *StillCall) StillNews {
 }
 
 // FrameAge returns how long ago a frame of a camera that publishes here was captured, or zero if that is not known.
-func (r *Relay) FrameAge(now units.Instant, camera string, frame still.Frame) time.Duration {
-	c := r.cameras[camera]
+func (m *machine) FrameAge(now units.Instant, camera string, frame still.Frame) time.Duration {
+	c := m.cameras[camera]
 	if c == nil || c.video.Timeline != frame.Run {
 		return 0
 	}
@@ -131,8 +131,8 @@ func (c *camera) hearOfStill(body []byte) {
 }
 
 // ViewerRoom returns what a viewer's link has to spare, or false if that session is sent no video.
-func (r *Relay) ViewerRoom(now units.Instant, id session.ID) (scavenge.Room, bool) {
-	w, ok := r.parties[id].(*watcher)
+func (m *machine) ViewerRoom(now units.Instant, id session.ID) (scavenge.Room, bool) {
+	w, ok := m.parties[id].(*watcher)
 	if !ok || w.feed == nil {
 		return scavenge.Room{}, false
 	}
@@ -140,9 +140,9 @@ func (r *Relay) ViewerRoom(now units.Instant, id session.ID) (scavenge.Room, boo
 }
 
 // FirstFrameAge returns how old the first frame is by now that a session has been sent of a camera, or 0 if it has been sent none.
-func (r *Relay) FirstFrameAge(now units.Instant, id session.ID, camera string) time.Duration {
-	w, ok := r.parties[id].(*watcher)
-	if !ok || w.feed == nil || w.camera != r.cameras[camera] {
+func (m *machine) FirstFrameAge(now units.Instant, id session.ID, camera string) time.Duration {
+	w, ok := m.parties[id].(*watcher)
+	if !ok || w.feed == nil || w.camera != m.cameras[camera] {
 		return 0
 	}
 	if captured, sent := w.feed.FirstCaptured(); sent {
@@ -153,18 +153,18 @@ func (r *Relay) FirstFrameAge(now units.Instant, id session.ID, camera string) t
 
 // StillGate returns the relay of the cluster that an edge should ask for a still, or "" if any will do. Only one that sends it video can tell what the link has to spare.
 // If none sends this relay any, it is one that sends to another of the edge's.
-func (r *Relay) StillGate(now units.Instant, camera string) session.Address {
-	gate := r.ownStillGate(now, camera)
+func (m *machine) StillGate(now units.Instant, camera string) session.Address {
+	gate := m.ownStillGate(now, camera)
 	if gate == "" {
-		for _, word := range r.edgeLink.peers {
+		for _, word := range m.edgeLink.peers {
 			gate = max(gate, word.Gate)
 		}
 	}
 	return gate
 }
 
-func (r *Relay) ownStillGate(now units.Instant, camera string) (gate session.Address) {
-	for _, c := range r.cameras {
+func (m *machine) ownStillGate(now units.Instant, camera string) (gate session.Address) {
+	for _, c := range m.cameras {
 		switch u := c.flowingFromCluster(now); {
 		case u == nil || !c.needed(now):
 		case c.name == camera:

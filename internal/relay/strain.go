@@ -169,25 +169,25 @@ func (r *Relay) expected() (w session.Work) {
 }
 
 // spare returns how many more viewers would bring the relay to a limit.
-func (r *Relay) spare(l limit) int {
-	if r.first().strain.at == 0 {
+func (m *machine) spare(l limit) int {
+	if m.first().strain.at == 0 {
 		return math.MaxInt
 	}
 	var viewers, used float64
-	for _, loop := range r.loops {
+	for _, loop := range m.loops {
 		expected := loop.expected()
 		viewers, used = viewers+(l.loop-expected.Loop)/viewerLoop, used+expected.Cores
 	}
-	if cores := r.config.Cores; cores > 0 {
+	if cores := m.config.Cores; cores > 0 {
 		viewers = min(viewers, (l.cores*float64(cores)-used)/viewerCores)
 	}
 	// Those who are here come first. While any is held to the base, those who were sent away must not come straight back.
-	for _, loop := range r.loops {
+	for _, loop := range m.loops {
 		if o := &loop.strain.overload; l == roomy && o.depth > 0 || (o.atBase() || o.yields) && !o.relieved {
 			viewers = min(viewers, 0)
 		}
 	}
-	if r.sheddingViewers() {
+	if m.sheddingViewers() {
 		viewers = min(viewers, 0)
 	}
 	return int(viewers)
@@ -199,12 +199,12 @@ func (m *machine) sheddingViewers() bool {
 }
 
 // loopsOnMost reports whether most of the relay's cores have a loop at work.
-func (r *Relay) loopsOnMost() bool {
+func (m *machine) loopsOnMost() bool {
 	working := 0
-	for _, l := range r.loops {
+	for _, l := range m.loops {
 		working += min(l.weight, 1)
 	}
-	return 2*working > max(r.config.Cores, 2)
+	return 2*working > max(m.config.Cores, 2)
 }
 
 // short reports whether a viewer's offer must be refused for want of CPU.

@@ -115,11 +115,11 @@ func (r *Relay) releaseSuspended(now units.Instant) {
 }
 
 // peersAreFull reports whether no other relay is known to have both a seat and the CPU for it. An overloaded relay misses beats, so silence is no sign of room.
-func (r *Relay) peersAreFull(now units.Instant) bool {
+func (m *machine) peersAreFull(now units.Instant) bool {
 	hasRoom := func(peer Load) bool {
 		return peer.Ready && (peer.Room > 0 || peer.Viewers < peer.Capacity && !peer.ShortOfCPU)
 	}
-	return !slices.ContainsFunc(r.cluster.Loads(now), hasRoom)
+	return !slices.ContainsFunc(m.cluster.Loads(now), hasRoom)
 }
 
 // brimming reports whether a loop is saturated, and has lowered layers or is halfway to the lateness at which it must.

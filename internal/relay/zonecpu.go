@@ -22,14 +22,14 @@ var viewerCost = [media.MaxLayers]float64{1, 1.5, 3}
 const unevenBy = 1.1
 
 // cpu returns how many cores the relay's video takes, and how many that may take after a zone's loss.
-func (r *Relay) cpu() (used, limit float64) {
-	if r.first().strain.at == 0 {
+func (m *machine) cpu() (used, limit float64) {
+	if m.first().strain.at == 0 {
 		return 0, 0
 	}
-	for _, l := range r.loops {
+	for _, l := range m.loops {
 		used += max(l.strain.means[0].Cores, l.strain.means[1].Cores)
 	}
-	return cluster.RoundCores(used), cluster.RoundCores(roomy.cores * float64(r.config.Cores))
+	return cluster.RoundCores(used), cluster.RoundCores(roomy.cores * float64(m.config.Cores))
 }
 
 // keepCPU works out the cores to keep for the loss of any one other zone of the region.
@@ -54,12 +54,12 @@ func (r *Relay) keepCPU(now units.Instant) {
 // roomBesideKeptCPU returns how many more viewers leave the kept cores free. Like kept seats, those are used
 // rather than refuse anybody. It is never under zero, which would send standbys away, and so change nothing.
 // It goes by the measure alone: a viewer that a forecast sent to another relay would cost a pull, and have two relays to lose.
-func (r *Relay) roomBesideKeptCPU() int {
-	if r.keptCores == 0 {
+func (m *machine) roomBesideKeptCPU() int {
+	if m.keptCores == 0 {
 		return math.MaxInt
 	}
-	used, limit := r.cpu()
-	return max(int((limit-used-r.keptCores)/viewerCores), 0)
+	used, limit := m.cpu()
+	return max(int((limit-used-m.keptCores)/viewerCores), 0)
 }
 
 // cost returns what the camera's clients on this relay would cost their standby.
@@ -74,8 +74,8 @@ func (c *camera) cost(now units.Instant) (cost float64) {
 }
 
 // evenOutStandbys moves one camera's standby from the relay that would get most of this one's load to the one that would get least.
-func (r *Relay) evenOutStandbys(now units.Instant, standbys placement.Fleet, cameras []*camera) {
-	if !r.pressure.busy.on {
+func (m *machine) evenOutStandbys(now units.Instant, standbys placement.Fleet, cameras []*camera) {
+	if !m.pressure.busy.on {
 		return
 	}
 	shares := map[session.Address]float64{}

@@ -27,7 +27,7 @@ type regions struct {
 	changes uint64 // of that
 }
 
-func (r *Relay) zoned() bool { return r.config.Zone != "" }
+func (m *machine) zoned() bool { return m.config.Zone != "" }
 
 // measureRegions keeps the other regions in order of distance.
 func (r *Relay) measureRegions(now units.Instant) units.Instant {
