@@ -1,9 +1,11 @@
 package bwe_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/base/units"
 	"github.com/steadycast/steadycast/internal/bwe/ramp"
 	"github.com/steadycast/steadycast/internal/bwe/share"
@@ -132,5 +134,30 @@ func TestTheWindowOfTCPIsGivenTimeToGrowBack(t *testing.T) {
 		if congested != tc.congested {
 			t.Errorf("%s: congested = %v", tc.rule, congested)
 		}
+	}
+}
+
+// A stall takes its time out of the cluster under way, and now and then the relay is deaf too. Each such failure makes the next search later and longer.
+func TestANewcomerHasItsLayerInFiveSecondsThoughTheHostTakesASeventhOfTheTime(t *testing.T) {
+	if testkit.KnownBug(t, `newcomers took over 5 s`) {
+		return
+	}
+	const newcomers = 100
+	slow := 0
+	for seed := range uint64(newcomers) {
+		r, random := newRig(fifo(30_000*kbps), seed), rand.New(rand.NewPCG(seed, 2))
+		for r.now.Sub(start) < 5*second && r.run(time.Duration(1+random.ExpFloat64()*155)*ms) != top {
+			from := r.now
+			r.now = from.Add(time.Duration(5+random.IntN(46)) * ms)
+			if r.Stalled(from, r.now); random.IntN(20) == 0 { // as often as a real relay is slow to catch up
+				r.Interrupt(from, r.now)
+			}
+		}
+		if r.decision.Layer != top {
+			slow++
+		}
+	}
+	if slow > newcomers/100 {
+		t.Errorf("%d of %d newcomers took over 5 s", slow, newcomers)
 	}
 }

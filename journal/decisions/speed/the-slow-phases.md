@@ -109,7 +109,8 @@ Both rules were first applied to every cluster. Three simulations of twelve rela
 
 - **A client that has lost only its standby** takes 3.2 to 3.6 s, and one that failed over 1.5. The first needs about 2 s to be sure that its standby is dead. Among 159 relays, Routes may name dead relays for 6 s, which one machine could not try.
 - **A relay with few seats left** refuses standbys, which was part of the fleet's 20 s. That is unchanged.
-- **A stall still takes its time out of a cluster,** which then falls 10 to 30% short of a rate that has 1.5% to spare. The prober makes that up only after a failure, and a newcomer's budget pays for about three. That is why a few joins still take 7 to 23 s, and why the slowest 1% miss 5 s in about half of the runs.
+- **A stall still takes its time out of a cluster,** which then falls 10 to 30% short of a rate that has 1.5% to spare. The prober makes that up only after a failure, and a newcomer's budget pays for about three. After about one stall in twenty the relay is also deaf. In the estimator's own rig, stalls alone keep nobody over 5 s, and the two together do.
+  So a few real joins still take 7 to 23 s, and the slowest 1% missed 5 s in three runs of five.
   With nothing stolen, the typical climb takes 1.7 s, of which 0.6 is the search for a policer.
 - **Nearly every join is redirected once.** That costs three round trips, and the typical first frame is within twice its limit. It was left.
 - **A zone waits 15 s** before it is sent anybody, in case it fails again, and has half of its viewers after about 24 s. Each move then takes two handshakes for each client.
