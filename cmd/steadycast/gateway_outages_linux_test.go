@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -75,6 +76,9 @@ func TestEachFrameIsInAClipOnceThoughTheDiskAndTheStoreFailAmidReloadsPausesAndR
 			outages[n](func() { goOn(); events[event](); goOn() })
 		}
 	}
+	f.until("a process has written what waited for the disk", func() bool {
+		return slices.ContainsFunc(f.serving, func(p *gatewayProcess) bool { return p.said("the recording is being written again")() })
+	})
 	rtmp.land()
 	srt.land()
 	last := f.newest()
