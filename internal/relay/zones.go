@@ -176,7 +176,9 @@ func (c *camera) acrossZones(now units.Instant, sources []session.Address, dry b
 func (c *camera) chooseStandby(now units.Instant, self placement.Relay, fleet, sources placement.Fleet, dry bool) session.Address {
 	standbys, isCopy, pressed := fleet.Standbys(self), c.isCopy(now), dry || c.leaving(now)
 	if slices.ContainsFunc(standbys, func(s placement.Relay) bool { return s.Free > 0 }) {
-		standbys = slices.DeleteFunc(standbys, func(s placement.Relay) bool { return s.Free <= 0 })
+		// Where most relays are full, all standbys would move to the few that are not, which could neither seat nor bear them.
+		stays := c.r.pressure.busy.on && standbys.Overbooked()
+		standbys = slices.DeleteFunc(standbys, func(s placement.Relay) bool { return s.Free <= 0 && !(stays && s.Address == c.standby) })
 	}
 	source := sources.First(func(s placement.Relay) bool {
 		apart := standbys.Has(s.Address)
