@@ -85,3 +85,18 @@ func TestSmallCamerasMoveTogetherWhereRelaysTakeTurns(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewViewersOnTheirWayDoNotHoldUpALargeRegion(t *testing.T) {
+	b := newBench(600)
+	c, full := b.camera(b.now, "cam"), placement.Relay{Address: self, Weight: 600}
+	c.move.to = next
+	for _, tc := range []struct {
+		relays, viewers, free int
+		few                   bool
+	}{{30, 4, 300, true}, {30, 50, 300, false}, {30, 4, 30, false}, {smallRegion, 4, 300, false}} {
+		c.seated = tc.viewers
+		if _, few := viewersLeaving(full, slices.Repeat(placement.Fleet{{Weight: 600, Free: tc.free}}, tc.relays), []*camera{c}); few != tc.few {
+			t.Errorf("%+v: few is %v", tc, few)
+		}
+	}
+}

@@ -71,10 +71,28 @@ func (r *Relay) rebalance(now units.Instant) units.Instant {
 			budget, moving = budget-1-c.seated, moving+1
 		}
 	}
-	if moving == 0 && quiet >= calmFor && !r.level(now, self, region, movable, placement.Tolerance) && !r.level(now, self, region, movable, frailTolerance) {
+	leaving, few := viewersLeaving(self, region, cameras)
+	if quiet < calmFor || moving > 0 && !few {
+		return next
+	}
+	self.Free += leaving
+	movable = slices.DeleteFunc(movable, func(c *camera) bool { return c.move.to != "" })
+	if !r.level(now, self, region, movable, placement.Tolerance) && !r.level(now, self, region, movable, frailTolerance) && moving == 0 {
 		r.split(now, self, region, movable)
 	}
 	return next
+}
+
+// viewersLeaving counts those of the moves under way, and reports whether they are too few to hold up the evening out of a region in which relays take turns.
+// On a relay with many cameras some viewer is nearly always on its way to one, and a move that fails lasts for aimFor.
+func viewersLeaving(self placement.Relay, region placement.Fleet, cameras []*camera) (viewers int, few bool) {
+	for _, c := range cameras {
+		if c.move.to != "" {
+			viewers += c.seated
+		}
+	}
+	high := self.Load(-viewers) > region.Load()+placement.Tolerance                                                    // near the mean, haste would only overshoot
+	return viewers, high && len(region) > smallRegion && float64(viewers) < placement.Tolerance/2*float64(self.Weight) // the least by which a move must gain
 }
 
 // movable reports whether the camera has settled here, and has clients that can be told to go.

@@ -101,6 +101,12 @@ In the simulator, ten relays joined twenty that had 750 viewers, so their share 
 
 On 21 real relays that were far too many for their six cores, with a drain every 14 s, a returned zone had 52 viewers of its 167 after 45 s before. After, it had 104 at 27 s and 192 at 45 s.
 
+### On separate machines
+
+With those changes, 39 relays on hosts that took 16% had a new standby in 3.3 s, and the slowest 1% in 6.4 s. But the returned zone had only a fifth of its viewers after 24 s, though its region was calm.
+Two of the nine full survivors shed 40 and 80 viewers in 7 s, and the rest 4 to 14. Their viewers' records showed many small dials, and no large move. A relay evened out nothing while any move was under way, such as one viewer's to its camera's relay. We infer that this was the cause.
+So a relay that is well over the mean no longer waits for moves of under 6% of its seats. In `TestAZoneFillsThoughOtherRelaysKeepComingAndGoing`, which has few such moves, the zone has 55 and 39 of its 70 after 22 s, for 48 and 39. Letting every relay do so overshot, to 87 for 79.
+
 ### What failed
 
 Both rules were first applied to every cluster. Three simulations of twelve relays in three regions then broke promises of far viewers, which we did not trace. Small clusters seldom lack 15 s of calm, and have no turns to bound a rush, so their moves are as they were.
