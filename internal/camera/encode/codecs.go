@@ -36,9 +36,13 @@ var codecs = [media.Codecs]struct {
 			-bufsize %d -x264-params repeat-headers=1:force-cfr=1:fps=%.2f -f flv`, effort, profile, max(t.bitrate.Times(t.keyframe/t.fps), leastBuffer), t.fps)
 	}, readFLV},
 	client.VP8: {"libvpx", func(t tuning) string {
+		buffer := fmt.Sprintf("-bufsize %d", t.bitrate/2)
+		if t.eases() {
+			buffer = fmt.Sprintf("-undershoot-pct 0 -bufsize %d", t.bitrate/3)
+		}
 		// Its threads wait for each other by spinning, which a busy machine cannot afford.
 		return fmt.Sprintf(`-deadline realtime -cpu-used -%d -threads 1 -lag-in-frames 0 -auto-alt-ref 0 -error-resilient 1
-			-minrate %d -bufsize %d -max-intra-rate %d -qmin %d -qmax 63 -f ivf`, t.vp8Speed(), t.bitrate, t.bitrate/2, int(100*t.keyframe), t.vp8Finest())
+			-minrate %d %s -max-intra-rate %d -qmin %d -qmax 63 -f ivf`, t.vp8Speed(), t.bitrate, buffer, int(100*t.keyframe), t.vp8Finest())
 	}, readIVF},
 }
 
@@ -71,12 +75,12 @@ func (t tuning) vp8Speed() int {
 // vp8Finest returns the least quantiser. libvpx polishes a still picture down to it, and encodes the first frame of a movement
 // with it. That frame takes about 300 ms of the bitrate, by a line fitted to the measurements in journal/decisions/cameras/sharp-layers.md.
 func (t tuning) vp8Finest() int {
-	const slope, intercept, least = 51, -7.5, 6
-	return min(max(int(slope*float64(t.pixels)/float64(t.bitrate)+intercept+0.5), least), mostFinest)
+	const slope, intercept = 51, -7.5
+	return min(max(int(slope*float64(t.pixels)/float64(t.bitrate)+intercept+0.5), leastFinest), mostFinest)
 }
 
-// mostFinest is the least quantiser of a layer that is short of bits. With more, a still picture would lose detail.
-const mostFinest = 32
+// These are the least quantisers of a layer with ample bits, and of one with very few. With more, a still picture would lose detail.
+const leastFinest, mostFinest = 6, 32
 
 // maxFrame is far beyond any real frame, and is all that an FLV tag can hold.
 const maxFrame = 1<<24 - 1

@@ -59,11 +59,11 @@ func (m *marker) next(p Picture, keyframe bool) uint64 {
 			share = 1
 		}
 	}
-	m.stamp += max(m.step(share), 2*markTicks)
-	marked := m.stamp
-	if m.refines {
-		marked += 2*uint64(coarse) - marked%markTicks
+	if coarse == 0 {
+		share *= m.easing(m.sinceKeyframe)
 	}
+	m.stamp += max(m.step(share), 2*markTicks)
+	marked := m.stamp - m.stamp%markTicks + 2*uint64(coarse)
 	if keyframe {
 		marked++
 	}
