@@ -17,8 +17,9 @@ import (
 type Name string
 
 // Names lists what has been recorded. The agent's settings are those of
-// steadycast camera, and the others those of a stock publisher.
-var Names = []Name{"x264", "libvpx", "chromium", "agent-x264", "agent-libvpx"}
+// steadycast camera, and the others those of a stock publisher. Those for detail are the
+// agent's with its default layers. The rest have small pictures, and keep every one.
+var Names = []Name{"x264", "libvpx", "chromium", "agent-x264", "agent-libvpx", "detail-x264", "detail-libvpx"}
 
 //go:embed recordings
 var recordings embed.FS
@@ -71,23 +72,26 @@ func newModel(t Track) *Model {
 	}
 	// Encoders miss the rate that they are set to, Chromium's by a quarter, and
 	// a scenario's rates are what is really sent. So the mean is measured.
-	const period, frames = 10 * FPS, 600 * FPS
+	period, frames := 10*t.FPS(), 600*t.FPS()
 	replay, sum := m.Replay(rand.New(rand.NewPCG(0, 0))), 0.0
 	for i := range frames {
 		sum += replay.Next(false, i%period == 0)
 	}
-	m.mean = sum / frames
+	m.mean = sum / float64(frames)
 	return m
 }
 
-// KeyframeRatio returns the median keyframe of a scene, in mean frames.
+// Stride returns how many pictures go to each of its frames.
+func (m *Model) Stride() float64 { return float64(m.track.Leaves + 1) }
+
+// KeyframeRatio returns the median keyframe of a scene, in the mean frames of a layer that has every picture.
 func (m *Model) KeyframeRatio(still bool) float64 {
 	var sizes []units.Bytes
 	for _, e := range m.entries[kind{still: still, keyframe: true}] {
 		sizes = append(sizes, m.track.Frames[e.frame].Size)
 	}
 	slices.Sort(sizes)
-	return float64(sizes[len(sizes)/2]) / m.mean
+	return float64(sizes[len(sizes)/2]) / m.mean * m.Stride()
 }
 
 // Answer returns how long a keyframe takes to come, if a request that long

@@ -13,7 +13,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
-// FPS is the frame rate of every recording.
+// FPS is the camera's frame rate in every recording.
 const FPS = 30
 
 // Recording is one encoder's layers, from the lowest.
@@ -22,9 +22,13 @@ type Recording []Track
 // Track is one layer of a recording.
 type Track struct {
 	Rate     units.Bitrate // that the encoder was set to
-	Frames   []Frame       // one for each picture; the first is a keyframe
+	Leaves   int           // how many pictures it leaves out by design, after each that it keeps
+	Frames   []Frame       // one for each picture that it keeps; the first is a keyframe
 	Requests []Request
 }
+
+// FPS returns how many pictures it keeps each second.
+func (t Track) FPS() int { return FPS / (t.Leaves + 1) }
 
 // Frame is what became of one picture.
 type Frame struct {
@@ -43,6 +47,7 @@ type Request struct {
 // String returns the recording as text, in which times are in milliseconds:
 //
 //	layer 300000          a track, and its rate
+//	leaves 1              it keeps every other picture
 //	heeded 500 41         a request's After and Delay
 //	ignored 270           a request's After
 //	moving k4810 912 0    a keyframe, another frame, and a skipped one
@@ -51,6 +56,9 @@ func (r Recording) String() string {
 	var b strings.Builder
 	for _, t := range r {
 		fmt.Fprintf(&b, "layer %d", t.Rate)
+		if t.Leaves > 0 {
+			fmt.Fprintf(&b, "\nleaves %d", t.Leaves)
+		}
 		for _, q := range t.Requests {
 			if q.Ignored {
 				fmt.Fprintf(&b, "\nignored %d", q.After.Milliseconds())
@@ -98,6 +106,8 @@ func (r *Recording) add(kind string, words []string) bool {
 	t := &(*r)[len(*r)-1]
 	ms := func(i int) time.Duration { return time.Duration(numbers[i]) * time.Millisecond }
 	switch {
+	case kind == "leaves" && len(numbers) == 1:
+		t.Leaves = numbers[0]
 	case kind == "heeded" && len(numbers) == 2:
 		t.Requests = append(t.Requests, Request{After: ms(0), Delay: ms(1)})
 	case kind == "ignored" && len(numbers) == 1:

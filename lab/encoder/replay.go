@@ -89,7 +89,7 @@ type history struct {
 }
 
 func (m *Model) settled(still bool) history {
-	return history{still: still, sinceKeyframe: memory, sinceChange: memory, nominal: float64(m.track.Rate) / 8 / FPS, recent: 1}
+	return history{still: still, sinceKeyframe: memory, sinceChange: memory, nominal: float64(m.track.Rate) / 8 / float64(m.track.FPS()), recent: 1}
 }
 
 func (h *history) kind(still, keyframe bool) kind {

@@ -171,7 +171,7 @@ func TestEveryRecordingHasEveryKindOfFrame(t *testing.T) {
 }
 
 func TestARecordingSurvivesItsText(t *testing.T) {
-	const text = "layer 300000\nheeded 500 41\nignored 270\nmoving k4810 912 0\nstill 88 97\n"
+	const text = "layer 300000\nleaves 1\nheeded 500 41\nignored 270\nmoving k4810 912 0\nstill 88 97\n"
 	if r, err := Parse("# a comment\n" + text); err != nil || r.String() != text {
 		t.Errorf("got %q, %v", r, err)
 	}

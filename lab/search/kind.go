@@ -31,7 +31,7 @@ var Populations = []string{"links", "crowds", "faults", "cameras"}
 var All = slices.Concat(linkKinds, crowdKinds, faultKinds, cameraKinds, []Kind{
 	Scope{}.Kind(), Scope{Shared: true}.Kind(), Scope{Faults: true}.Kind(), Scope{Cluster: true}.Kind(),
 	Scope{Crowds: true}.Kind(), Scope{Uplinks: true}.Kind(), Scope{Encoders: true}.Kind(),
-})
+}, shipped(linkKinds, crowdKinds, faultKinds, cameraKinds))
 
 // Kinds returns the kinds that are named, alone or by their population, in the order of [All].
 func Kinds(names ...string) ([]Kind, error) {

@@ -7,13 +7,15 @@ import (
 	"testing"
 
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/encode"
+	"github.com/steadycast/steadycast/lab/encoder"
 )
 
 // Designs are held to figures that were measured on these cases. A new kind
 // adds a line to the file; a kind that must change takes a new name.
 func TestAKindAlwaysGivesTheSameCases(t *testing.T) {
 	pinned := strings.Split(string(testkit.Must(os.ReadFile("testdata/kinds.txt"))), "\n")
-	for _, k := range testkit.Must(Kinds(Populations...)) {
+	for _, k := range testkit.Must(Kinds(slices.Concat(Populations, Shipped)...)) {
 		if line := digest(k.Plan) + " " + k.Name; !slices.Contains(pinned, line) {
 			t.Errorf("testdata/kinds.txt lacks the line: %s", line)
 		}
@@ -33,6 +35,25 @@ func TestEveryCaseIsAValidScenarioWithLuckOfItsOwn(t *testing.T) {
 			}
 			taken[s.Seed] = k.Name
 		}
+	}
+}
+
+func TestAShippedCaseHasTheDefaultLayersAndOneOfOurEncoders(t *testing.T) {
+	used := map[encoder.Name]bool{}
+	for _, k := range testkit.Must(Kinds(Shipped...)) {
+		for seed := range uint64(4) {
+			for _, c := range testkit.Must(k.Plan(seed).Scenario()).Cameras {
+				used[c.Encoder] = true
+				for layer, want := range encode.Ladder(nil).OrUsual() {
+					if stride := want.Stride(1920, 1080, c.FPS); c.Declared()[layer] != want.Bitrate || c.Stride(layer) != stride || c.Encoder.Model(want.Bitrate).Stride() != float64(stride) {
+						t.Fatalf("%s: layer %d of %+v is not the agent's %+v", k.Name, layer, c, want)
+					}
+				}
+			}
+		}
+	}
+	if len(used) != len(ownEncoders) {
+		t.Errorf("the encoders are %v", used)
 	}
 }
 

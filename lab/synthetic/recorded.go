@@ -40,7 +40,7 @@ func (e *recorded) size(motion float64, keyframe bool) int {
 		return 0
 	}
 	if keyframe {
-		frames /= e.stride
+		frames /= e.stride / e.model.Stride()
 	}
 	return max(int(math.Round(frames*e.mean)), smallestFrame)
 }

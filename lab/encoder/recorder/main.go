@@ -35,14 +35,16 @@ var (
 type publisher func(ctx context.Context, video string, t *take) error
 
 var publishers = map[string]publisher{
-	"agent-x264":   throughAgent(client.H264, nil),
-	"agent-libvpx": throughAgent(client.VP8, nil),
+	"agent-x264":    throughAgent(client.H264, small, nil),
+	"agent-libvpx":  throughAgent(client.VP8, small, nil),
+	"detail-x264":   throughAgent(client.H264, "detail", nil),
+	"detail-libvpx": throughAgent(client.VP8, "detail", nil),
 	// The usual advice for live streaming: no look-ahead, and a second of buffer.
-	"x264": throughAgent(client.H264, func(rate units.Bitrate) string {
+	"x264": throughAgent(client.H264, small, func(rate units.Bitrate) string {
 		return fmt.Sprintf(`-preset veryfast -tune zerolatency -profile:v baseline -threads 2 -forced-idr 1
 			-bufsize %d -x264-params repeat-headers=1:force-cfr=1:fps=30 -f flv`, rate)
 	}),
-	"libvpx": throughAgent(client.VP8, func(rate units.Bitrate) string {
+	"libvpx": throughAgent(client.VP8, small, func(rate units.Bitrate) string {
 		return fmt.Sprintf(`-deadline realtime -cpu-used -8 -threads 1 -lag-in-frames 0 -minrate %d -bufsize %[1]d -f ivf`, rate)
 	}),
 	"chromium": throughChromium,
@@ -53,7 +55,7 @@ func main() {
 	flag.Parse()
 	publish, known := publishers[flag.Arg(0)]
 	if !known {
-		log.Fatal("usage: recorder [flags] x264|libvpx|chromium|agent-x264|agent-libvpx")
+		log.Fatal("usage: recorder [flags] x264|libvpx|chromium|agent-x264|agent-libvpx|detail-x264|detail-libvpx")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -12,11 +12,13 @@ import (
 // spell is how many frames the scene moves for, and then rests for.
 const spell = 18 * 30
 
+const sceneWidth, sceneHeight = 1280, 720
+
 // stage writes the scene as raw 720p video. A square in its corner is white
 // while it rests, since an encoder does not say which picture a frame is of.
 func stage(ctx context.Context, video string) error {
-	filters := fmt.Sprintf("%s,scale=1280:720,format=yuv420p,setpts=N/30/TB,fps=30,trim=end_frame=%d,tpad=stop=%[2]d:stop_mode=clone,"+
-		"noise=alls=%[3]d:allf=t,drawbox=w=32:h=32:t=fill:c=black,drawbox=w=32:h=32:t=fill:c=white:enable='gte(n,%[2]d)'", *filter, spell, *noise)
+	filters := fmt.Sprintf("%[1]s,scale=%[4]d:%[5]d,format=yuv420p,setpts=N/30/TB,fps=30,trim=end_frame=%[2]d,tpad=stop=%[2]d:stop_mode=clone,"+
+		"noise=alls=%[3]d:allf=t,drawbox=w=32:h=32:t=fill:c=black,drawbox=w=32:h=32:t=fill:c=white:enable='gte(n,%[2]d)'", *filter, spell, *noise, sceneWidth, sceneHeight)
 	_, err := ffmpeg(ctx, nil, "-stream_loop", "-1", "-i", *footage, "-vf", filters, "-r", "30", "-frames:v", fmt.Sprint(2*spell), video)
 	return err
 }

@@ -35,6 +35,7 @@ type take struct {
 	fourCC string
 	random *rand.Rand
 	layers [media.MaxLayers]struct {
+		leaves   int // as in a track
 		frames   []frame
 		requests []time.Time
 		due      time.Time
@@ -95,10 +96,10 @@ func (t *take) recording(ctx context.Context) (recording encoder.Recording, err 
 		if err != nil {
 			return nil, fmt.Errorf("layer %d: %w", i, err)
 		}
-		track := encoder.Track{Rate: units.Bitrate(encode.Bitrates()[i]), Requests: answers(l.requests, l.frames)}
+		track := encoder.Track{Rate: units.Bitrate(encode.Bitrates()[i]), Leaves: l.leaves, Requests: answers(l.requests, l.frames)}
 		for n, f := range l.frames {
 			if n > 0 {
-				for range int(math.Round((f.captured-l.frames[n-1].captured).Seconds()*encoder.FPS)) - 1 {
+				for range int(math.Round((f.captured-l.frames[n-1].captured).Seconds()*float64(track.FPS()))) - 1 {
 					track.Frames = append(track.Frames, encoder.Frame{Still: still[n-1]})
 				}
 			}
