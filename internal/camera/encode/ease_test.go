@@ -13,13 +13,13 @@ import (
 	"github.com/steadycast/steadycast/internal/base/units"
 )
 
-// encodeFlight returns the sizes of a layer's frames of a flight over fine detail, with keyframes where they are asked for.
+// encodeFlight returns the sizes of a layer's frames of a flight along a pipeline, with keyframes where they are asked for.
 // Each picture waits for the frame of the one before, so it needs no clock.
 func encodeFlight(t *testing.T, codec client.Codec, layer Layer, pictures int, asks func(n int) bool) (sizes []units.Bytes) {
 	t.Helper()
 	width, height := layer.LongSide(), layer.Lines
 	flight := exec.CommandContext(t.Context(), "ffmpeg", "-stream_loop", "-1", "-threads", "1", "-i", "../../../lab/footage/pipeline/layer2-take0.ivf", "-filter_threads", "1",
-		"-vf", fmt.Sprintf("fps=%d,scale=%d:%d,unsharp=7:7:1.5", layer.FPS, width, height), "-frames:v", fmt.Sprint(pictures), "-f", "rawvideo", "-")
+		"-vf", fmt.Sprintf("fps=%d,scale=%d:%d,noise=c0s=4:c0f=t", layer.FPS, width, height), "-frames:v", fmt.Sprint(pictures), "-f", "rawvideo", "-")
 	raw := testkit.Must(flight.StdoutPipe())
 	testkit.Must(0, flight.Start())
 	t.Cleanup(func() { flight.Wait() })
@@ -47,6 +47,9 @@ func encodeFlight(t *testing.T, codec client.Codec, layer Layer, pictures int, a
 	}
 	return sizes
 }
+
+// safeGap leaves a quarter of a freeze for jitter, and for footage with more detail than this.
+const safeGap = freeze * 3 / 4
 
 // longestGap returns that between two frames, beyond a link with a fifth more room for payload than the layer's rate.
 func longestGap(layer Layer, sizes []units.Bytes) (longest time.Duration) {
@@ -76,7 +79,7 @@ func TestNoKeyframeFreezesALinkThatJustCarriesItsLayer(t *testing.T) {
 				sizes := encodeFlight(t, codec, layer, asked+(int(KeyframeEvery.Seconds())+1)*layer.FPS, func(n int) bool { return n == asked })
 				gap, rate := longestGap(layer, sizes), rateOf(layer, sizes)
 				t.Logf("the longest gap is %v, at %v", gap, rate)
-				if gap > freeze || rate > layer.Bitrate.Times(bitrateMargin) {
+				if gap > safeGap || rate > layer.Bitrate.Times(bitrateMargin) {
 					t.Error("a viewer would freeze")
 				}
 				if codec == client.VP8 && rate < layer.Bitrate.Times(0.9) {
@@ -90,7 +93,7 @@ func TestNoKeyframeFreezesALinkThatJustCarriesItsLayer(t *testing.T) {
 func TestKeyframesTwiceASecondKeepToTheBitrate(t *testing.T) {
 	layer := detail[0]
 	sizes := encodeFlight(t, client.VP8, layer, 200, func(n int) bool { return n%8 == 0 })
-	if gap, rate := longestGap(layer, sizes), rateOf(layer, sizes); gap > freeze || rate > layer.Bitrate.Times(bitrateMargin) {
+	if gap, rate := longestGap(layer, sizes), rateOf(layer, sizes); gap > safeGap || rate > layer.Bitrate.Times(bitrateMargin) {
 		t.Errorf("the longest gap is %v, at %v", gap, rate)
 	}
 }
