@@ -14,8 +14,8 @@ import (
 )
 
 // encodeFlight returns the sizes of a layer's frames of a flight along a pipeline, with keyframes where they are asked for.
-// Each picture waits for the frame of the one before, so it needs no clock.
-func encodeFlight(t *testing.T, codec client.Codec, layer Layer, pictures int, asks func(n int) bool) (sizes []units.Bytes) {
+// Each picture waits for the frame of the one before, so it needs no clock. Those that the layer would leave out are not made.
+func encodeFlight(t *testing.T, codec client.Codec, layer Layer, sourceRate float64, pictures int, asks func(n int) bool) (sizes []units.Bytes) {
 	t.Helper()
 	width, height := layer.LongSide(), layer.Lines
 	flight := exec.CommandContext(t.Context(), "ffmpeg", "-stream_loop", "-1", "-threads", "1", "-i", "../../../lab/footage/pipeline/layer2-take0.ivf", "-filter_threads", "1",
@@ -28,7 +28,7 @@ func encodeFlight(t *testing.T, codec client.Codec, layer Layer, pictures int, a
 	var buffers Buffers
 	frames := make(chan client.Frame, 1)
 	settings := Settings{Codec: codec, Ladder: Ladder{layer}, Thin: func() bool { return false }, Log: slog.New(slog.DiscardHandler)}
-	layers := camera.StartLayers(t.Context(), settings, settings.Ladder, width, height, float64(layer.FPS), func(f client.Frame) { frames <- f })
+	layers := camera.StartLayers(t.Context(), settings, settings.Ladder, width, height, sourceRate, func(f client.Frame) { frames <- f })
 	defer layers.Close()
 	for n := range pictures {
 		p := Picture{Pixels: buffers.Free(width * height * 3 / 2), Width: width, Height: height, Stamp: time.Duration(n) * time.Second / time.Duration(layer.FPS)}
@@ -70,29 +70,34 @@ func rateOf(layer Layer, sizes []units.Bytes) units.Bitrate {
 }
 
 // There is a keyframe on request, and then the periodic one, by when libvpx has come to rely on its mean quantiser.
-// The source has no more pictures than the layer, which is no reason for larger keyframes.
 func TestNoKeyframeFreezesALinkThatJustCarriesItsLayer(t *testing.T) {
 	const asked = 30
-	for _, codec := range []client.Codec{client.VP8, client.H264} {
-		for _, layer := range []Layer{detail[0], detail[1], motion[0]} {
-			t.Run(fmt.Sprint(codec, " ", Ladder{layer}), func(t *testing.T) {
-				sizes := encodeFlight(t, codec, layer, asked+(int(KeyframeEvery.Seconds())+1)*layer.FPS, func(n int) bool { return n == asked })
-				gap, rate := longestGap(layer, sizes), rateOf(layer, sizes)
-				t.Logf("the longest gap is %v, at %v", gap, rate)
-				if gap > safeGap || rate > layer.Bitrate.Times(bitrateMargin) {
-					t.Error("a viewer would freeze")
-				}
-				if codec == client.VP8 && rate < layer.Bitrate.Times(0.9) {
-					t.Error("it leaves bits unused")
-				}
-			})
-		}
+	for _, c := range []struct {
+		codec      client.Codec
+		layer      Layer
+		sourceRate float64
+	}{
+		{client.VP8, detail[0], 30}, {client.VP8, detail[1], 30}, {client.VP8, motion[0], 30}, {client.VP8, detail[0], 15},
+		{client.H264, detail[0], 30}, {client.H264, detail[1], 30}, {client.H264, detail[0], 15},
+	} {
+		t.Run(fmt.Sprint(c.codec, " ", Ladder{c.layer}, " of ", c.sourceRate), func(t *testing.T) {
+			pictures := asked + (int(KeyframeEvery.Seconds())+1)*c.layer.FPS
+			sizes := encodeFlight(t, c.codec, c.layer, c.sourceRate, pictures, func(n int) bool { return n == asked })
+			gap, rate := longestGap(c.layer, sizes), rateOf(c.layer, sizes)
+			t.Logf("the longest gap is %v, at %v", gap, rate)
+			if gap > safeGap || rate > c.layer.Bitrate.Times(bitrateMargin) {
+				t.Error("a viewer would freeze")
+			}
+			if c.codec == client.VP8 && rate < c.layer.Bitrate.Times(0.9) {
+				t.Error("it leaves bits unused")
+			}
+		})
 	}
 }
 
 func TestKeyframesTwiceASecondKeepToTheBitrate(t *testing.T) {
 	layer := detail[0]
-	sizes := encodeFlight(t, client.VP8, layer, 200, func(n int) bool { return n%8 == 0 })
+	sizes := encodeFlight(t, client.VP8, layer, mostFPS, 200, func(n int) bool { return n%8 == 0 })
 	if gap, rate := longestGap(layer, sizes), rateOf(layer, sizes); gap > safeGap || rate > layer.Bitrate.Times(bitrateMargin) {
 		t.Errorf("the longest gap is %v, at %v", gap, rate)
 	}

@@ -131,7 +131,7 @@ func TestTheFirstFrameOfAMovementIsNoLargerThanItsLayerCanCarry(t *testing.T) {
 	t.Parallel()
 	const width, height, hovers, flies = 640, 360, 75, 5
 	layer := detail[0]
-	e := encoder{Layer: layer, codec: client.VP8, width: width, height: height, rate: 15, live: true}
+	e := encoder{Layer: layer, codec: client.VP8, width: width, height: height, rate: 15, stride: 2}
 	ground := fmt.Sprintf(`color=gray:size=%dx%d:duration=0.04,noise=c0s=30,loop=%d:1,setpts=N/15/TB,rotate='max(0,n-%d)/100':fillcolor=gray,format=yuv420p`,
 		width, height, hovers+flies, hovers)
 	raw := testkit.Must(exec.Command("ffmpeg", "-f", "lavfi", "-i", ground, "-fps_mode", "passthrough", "-f", "rawvideo", "-").Output())

@@ -50,7 +50,7 @@ func (c *Encoders) StartLayers(ctx context.Context, s Settings, ladder Ladder, w
 		e := &layerEncoder{
 			encoder: encoder{
 				codec: s.Codec, options: s.Options, live: true, high: s.High, Layer: layer, width: width, height: height,
-				rate: rate / float64(stride), in: make(chan Picture, 1), keyframeWanted: &c.keyframeWanted[n],
+				rate: rate / float64(stride), stride: stride, in: make(chan Picture, 1), keyframeWanted: &c.keyframeWanted[n],
 				refines: s.Thin != nil && s.Options == nil && Trims(s.Codec),
 			},
 			thin:      thinning{every: stride, interval: time.Duration(stride) * l.thin.interval},
