@@ -8,8 +8,11 @@ import (
 // Shipped are the usual populations again, with the cameras that the agent and the gateway make by default.
 var Shipped = []string{"shipped-links", "shipped-crowds", "shipped-faults", "shipped-cameras"}
 
-// ownEncoders are the agent's default and the gateway's, as a camera's keys.
-var ownEncoders = []string{"encoder: detail-libvpx, adapts_rate: true", "encoder: detail-x264"}
+// OwnCameras are the agent's default and the gateway's, as a camera's keys.
+var OwnCameras = []string{
+	"keep_every: [2, 2, 1], encoder: detail-libvpx, adapts_rate: true",
+	"keep_every: [2, 2, 1], encoder: detail-x264, declares_layers: true",
+}
 
 // othersEncoders are the kinds whose one difficulty is an encoder that is not ours.
 var othersEncoders = []string{"cameras/x264", "cameras/libvpx", "cameras/chromium", "cameras/chromium-still", "cameras/own-keyframes"}
@@ -36,7 +39,7 @@ func (p Plan) shipped() Plan {
 			camera.traits[n] = encoderKeys.ReplaceAllString(trait, "")
 		}
 		camera.traits = slices.DeleteFunc(camera.traits, func(trait string) bool { return trait == "" })
-		camera.with("keep_every: [2, 2, 1], declares_layers: true, %s", ownEncoders[p.seed%2])
+		camera.with("%s", OwnCameras[p.seed%2])
 	}
 	return p
 }

@@ -52,7 +52,7 @@ func TestAShippedCaseHasTheDefaultLayersAndOneOfOurEncoders(t *testing.T) {
 			}
 		}
 	}
-	if len(used) != len(ownEncoders) {
+	if len(used) != len(OwnCameras) {
 		t.Errorf("the encoders are %v", used)
 	}
 }

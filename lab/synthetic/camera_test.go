@@ -152,12 +152,8 @@ func TestARecordingIsScaledToTheLayersAndTheFrameRate(t *testing.T) {
 				for _, f := range frames {
 					total += f.Size
 				}
-				want := spec.Layers[l]
-				if name == "detail-libvpx" && l == 0 { // this encoder gives up the bits of two frames at each keyframe
-					want = want.Times(1 - 2/(fps*period.Seconds()))
-				}
-				if got := total.Over(length); math.Abs(float64(got)/float64(want)-1) > 0.05 {
-					t.Errorf("%s at %v fps, with a keyframe every %v: the rate is %v, want %v", name, fps, period, got, want)
+				if got := total.Over(length); math.Abs(float64(got)/float64(spec.Layers[l])-1) > 0.05 {
+					t.Errorf("%s at %v fps, with a keyframe every %v: the rate is %v, want %v", name, fps, period, got, spec.Layers[l])
 				}
 			}
 		}
