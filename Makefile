@@ -126,11 +126,14 @@ test-recovery:
 
 # The gate of many seeds. After a gain, make survey-limits tightens it.
 GATE := nice go run ./cmd/steadycast survey --seeds 1-10 --limits scenarios/survey.limits
+SHIPPED_GATE := nice go run ./cmd/steadycast survey shipped-links shipped-faults shipped-cameras --seeds 1-10 --limits scenarios/shipped.limits
 test-survey:
 	$(GATE)
+	$(SHIPPED_GATE)
 
 survey-limits:
 	$(GATE) --tighten
+	$(SHIPPED_GATE) --tighten
 
 # Static binaries in dist/, each packed with the licence, the guides, all that they link to, and deploy/. That one's files are
 # named, since whoever has tried compose.yaml has a signing key beside them.

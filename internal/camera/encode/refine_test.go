@@ -114,3 +114,16 @@ func TestAStillSceneMakesNoOutsizeFrameForAThinUplink(t *testing.T) {
 		t.Error("on an uplink with room, the filters change the frames")
 	}
 }
+
+func TestAHoverFreezesNoLinkThatJustCarriesItsLayer(t *testing.T) {
+	if t.Parallel(); testkit.KnownBug(t, "a viewer waits") {
+		return
+	}
+	var sizes []units.Bytes
+	for _, frame := range encodeHover(t, func() bool { return false }) {
+		sizes = append(sizes, units.Bytes(len(frame)))
+	}
+	if gap := longestGap(Layer{FPS: hoverFPS, Bitrate: hoverStated}, sizes); gap > freeze {
+		t.Errorf("a viewer waits %v for a frame", gap)
+	}
+}
