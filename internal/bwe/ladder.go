@@ -18,7 +18,7 @@ const besideParity, besideRepairs = selector.Share/0.8 - 1, 0.045
 // ladder is what each of the camera's layers needs of this viewer's link.
 type ladder struct {
 	needs    selector.Needs
-	rates    [media.MaxLayers]units.Bitrate
+	rates    [media.MaxLayers]movingRate
 	overhead float64 // the room to leave beside each, as a share of it
 }
 
@@ -33,15 +33,31 @@ func (p *Policy) measureLadder(now units.Instant, v *View) {
 	}
 	standing := max(0, v.Gauge.Standing-v.Gauge.Margin())
 	for l, rung := range v.Ladder {
-		if rung.Unused > 0 { // a still scene shows nothing new of the rate that it will move at
-			rung.Rate = max(rung.Rate, p.rates[l])
-		}
+		rung.Rate = p.rates[l].follow(now, &rung)
 		room := v.KeyframeRoom[l] - standing
 		if p.burstRate().In(room) > rung.Keyframe*21/20 {
 			room = media.Deadline * 10 // a keyframe is a burst, so the rate that bursts are served at is proof enough
 		}
-		p.rates[l], p.needs[l] = rung.Rate, selector.NeedOf(&rung, p.overhead, room)
+		p.needs[l] = selector.NeedOf(&rung, p.overhead, room)
 	}
+}
+
+// movingRate is what a layer took when it last left none unused. A still scene shows nothing new of the rate that it will move at.
+type movingRate struct {
+	rate units.Bitrate
+	at   units.Instant
+	sure bool // some reading that it took was good
+}
+
+// follow takes a reading, and returns the rate to plan for. A layer's first readings are mostly of its keyframe,
+// so they lapse unless later ones bear them out. An encoder that keeps under its declared rate would never replace them.
+func (m *movingRate) follow(now units.Instant, rung *media.Rung) units.Bitrate {
+	const mostDoubt, roughFor = 0.05, 3 * time.Second
+	lapsed := !m.sure && now.Sub(m.at) > roughFor && m.rate > rung.Rate.Times(1+mostDoubt)
+	if rung.Unused == 0 || rung.Rate >= m.rate || lapsed {
+		m.rate, m.at, m.sure = rung.Rate, now, m.sure || rung.Rate > 0 && rung.Doubt <= mostDoubt
+	}
+	return m.rate
 }
 
 // roughness returns 0 for a smooth link, and 1 for one that loses packets or jitters.
