@@ -55,5 +55,5 @@ In a second run on 900 kbps, `flight` was on the middle layer throughout, with n
 
 ## What is left
 
-[Easing](the-frame-after-a-keyframe.md) has since halved the frame after a keyframe. The outsize frames also reach viewers of a camera whose uplink has room. One whose own link only just fits the layer can freeze at a hovering camera's keyframe.
+[Easing](the-frame-after-a-keyframe.md) has since shrunk the frame after a keyframe. The outsize frames also reach viewers of a camera whose uplink has room. One whose own link only just fits the layer can freeze at a hovering camera's keyframe.
 We did not refine by bands for all cameras, since every viewer on a good link would see the picture blur at each keyframe.
