@@ -8,7 +8,7 @@ The crowds are left out of the gate, since ten seeds would take 12 minutes of CP
 **Tests.** `TestAShippedCaseHasTheDefaultLayersAndOneOfOurEncoders`, and `TestThePromisesHoldThroughFaultsWithTheCamerasThatWeShip`.
 That one's three scenarios, and `only-tcp-faults.yaml`, broke no promise on seeds 1 to 8 with either encoder, and froze within 0.1 points of the ideal cameras.
 
-**What it showed.** The real programs showed more than the gate: [freezes on clean links](../cameras/vp8-froze-clean-links.md), and [a viewer who never climbed](../layers/a-first-keyframe-stood-for-the-rate.md).
+**What it showed.** With the mended VP8, 10.0% of links, 5.0% of faults and 2.5% of cameras break a promise, for 10.5%, 4.3% and 2.3% with ideal cameras. The real programs showed more than the gate: [freezes on clean links](../cameras/vp8-froze-clean-links.md), and [a viewer who never climbed](../layers/a-first-keyframe-stood-for-the-rate.md).
 A replay begins in the middle of a recording and is scaled to its layer's rate, so it lacks x264's unused sixth.
 
 **Cost.** About 10 minutes of CPU in `make test`.
