@@ -107,6 +107,17 @@ With those changes, 39 relays on hosts that took 16% had a new standby in 3.3 s,
 Two of the nine full survivors shed 40 and 80 viewers in 7 s, and the rest 4 to 14. Their viewers' records showed many small dials, and no large move. A relay evened out nothing while any move was under way, such as one viewer's to its camera's relay. We infer that this was the cause.
 So a relay that is well over the mean no longer waits for moves of under 6% of its seats. In `TestAZoneFillsThoughOtherRelaysKeepComingAndGoing`, which has few such moves, the zone has 55 and 39 of its 70 after 22 s, for 48 and 39. Letting every relay do so overshot, to 87 for 79.
 
+### With all of them, on real processes
+
+21 relays had 1,050 viewers on a machine of 32 cores with nothing else on it. A zone was killed and came back, and then another relay drained every 14 s. The builds took turns, on three seeds. The zone's share was 350.
+
+| | After 21 s | After 24 s | After 30 s | After 42 s |
+|---|---|---|---|---|
+| Before | 5, 5, 27 | 81, 86, 105 | 81, 86, 105 | 135, 121, 180 |
+| After | 127, 68, 157 | 325, 226, 286 | 326, 309, 339 | 389, 400, 397 |
+
+The drained relays' viewers add to the last column. No bystander froze at the kill. In one run two viewers froze for 0.2 s, as the zone's processes started and before any move.
+
 ### What failed
 
 Both rules were first applied to every cluster. Three simulations of twelve relays in three regions then broke promises of far viewers, which we did not trace. Small clusters seldom lack 15 s of calm, and have no turns to bound a rush, so their moves are as they were.
@@ -119,4 +130,4 @@ Both rules were first applied to every cluster. Three simulations of twelve rela
   So a few real joins still take 7 to 23 s, and the slowest 1% missed 5 s in three runs of five.
   With nothing stolen, the typical climb takes 1.7 s, of which 0.6 is the search for a policer.
 - **Nearly every join is redirected once.** That costs three round trips, and the typical first frame is within twice its limit. It was left.
-- **A zone waits 15 s** before it is sent anybody, in case it fails again, and has half of its viewers after about 24 s. Each move then takes two handshakes for each client.
+- **A zone waits 15 s** before it is sent anybody, in case it fails again, and has half of its viewers after about 23 s. Each move then takes two handshakes for each client.
