@@ -40,7 +40,7 @@ func (c *camera) reviewGrace(now units.Instant) {
 	}
 }
 
-// longestGrace looks at no feed if it need not, since the other loops wait meanwhile.
+// longestGrace looks at no feed if it need not, since other loops may be held meanwhile.
 func (o *outlet) longestGrace() (grace time.Duration) {
 	if !o.delayed {
 		return 0

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/steadycast/steadycast/internal/base/units"
+	"github.com/steadycast/steadycast/internal/protocol/session"
 )
 
 // threeLoops is a relay whose loops take turns on one goroutine, and of which one may have lost its core within a call.
@@ -86,5 +87,19 @@ func TestWorkThatNeedsAStoppedLoopHoldsUpNoOther(t *testing.T) {
 	l.stopped = -1
 	if l.run(10 * time.Millisecond); !l.isReviewed(spread) {
 		t.Error("the review did not follow once the loop was back")
+	}
+}
+
+func TestAHeldSeatIsGivenUpOnlyInControl(t *testing.T) {
+	l := newThreeLoops()
+	r := l.loops[1]
+	w := r.newWatcher(l.now, r.camera(l.now, "one"), 1, session.Request{Role: session.Watch})
+	w.held, w.openedAt, r.several = true, l.now, true
+	l.now = l.now.Add(heldFor)
+	if w.run(l.now); r.seats.taken != 1 {
+		t.Fatal("the machine's seats were written while other loops ran")
+	}
+	if r.Control(l.now, nil); r.seats.taken != 0 {
+		t.Error("the seat was never given up")
 	}
 }
