@@ -31,6 +31,7 @@ type waiting struct {
 	asked    map[*feed.Surety]units.Instant
 	since    units.Instant // zero if nothing is in a hurry
 	last     units.Instant
+	keptAt   units.Instant // when a Control last came late, though the loop may have run meanwhile
 }
 
 func newWaiting() waiting {
@@ -167,6 +168,9 @@ func (r *Relay) nudgeFirst(errand bool) {
 // catchUp does what has waited.
 func (r *Relay) catchUp(now units.Instant) {
 	w := &r.waiting
+	if due := r.ControlDue(); due != units.Never && now.Sub(due) >= stall {
+		w.keptAt = now
+	}
 	now, caughtUp := w.run(now, &r.grip, r.closeCondemned)
 	for _, relay := range slices.Sorted(maps.Keys(w.partners)) { // renews the sessions to the relays on which its viewers stand by
 		r.neighbour(now, relay)

@@ -72,7 +72,7 @@ func (r *Relay) advanceReach(now units.Instant) units.Instant {
 	r.keepAuditing(now)
 	since := cmp.Or(s.heard, s.began.Add(dialTimeout))
 	if !s.cutOff { // while the relay stood still it asked nobody
-		since = max(since, r.lag.stalledAt)
+		since = max(since, r.lag.stalledAt, r.waiting.keptAt)
 	}
 	patience := cutAfter
 	if !s.cutOff { // one whose own cut is still healing has heard only one peer for that reason

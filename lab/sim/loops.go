@@ -22,6 +22,7 @@ type crew struct {
 	loops    []*loop
 	others   int // that have been started, after the first
 	carriers map[session.ID]*loop
+	taken    time.Duration // until when a loop that stands still keeps the others from Control
 	running  *loop
 	patient  bool // its caller cannot try again later
 }
@@ -119,7 +120,7 @@ func (l *loop) turn() {
 	}
 	next := now
 	for calls := 0; next <= now && calls < 100; calls++ {
-		if next = l.relay.Advance(now); l.relay.ControlDue() <= now {
+		if next = l.relay.Advance(now); l.relay.ControlDue() <= now && l.Now() >= l.crew.taken {
 			l.relay.Control(now, nil)
 			next = now
 		}

@@ -125,3 +125,22 @@ func TestALeaseHoldsWhileOneLoopStandsStill(t *testing.T) {
 		}
 	}
 }
+
+// Its Pings to its peers wait meanwhile. One that took itself for cut off would send its cameras away.
+func TestARelayWhoseSharedWorkStandsStillIsNotCutOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("whole scenarios take seconds")
+	}
+	t.Parallel()
+	runOnLoops(t, 1, fmt.Sprintf(atHome, ""), func(c *crew) {
+		c.taken = c.host.Now() + 500*time.Millisecond
+		c.loops[2].stalled, c.loops[2].inCall = c.taken, c.taken
+		for after := time.Duration(0); after < time.Second; after += time.Millisecond {
+			c.host.After(after, func() {
+				if c.loops[0].relay.Load().CutOff && !t.Failed() {
+					t.Errorf("it is cut off, %v after the loop stopped", after)
+				}
+			})
+		}
+	})
+}

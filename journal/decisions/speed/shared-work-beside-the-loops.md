@@ -58,9 +58,12 @@ The rig's host was shared with other work, so its costs vary by a fifth. The las
 | With pulls' Need and Supply taken apart | | 0.9%, **2.8%** | 0.3% | 180, 200 ms |
 | With no wait for the lock, and a reader for each stuck loop | 0.12% | 0.1%, 0, 0, 0 | 0.1 to 0.2% | 78 to 102 ms |
 
-The rig has few pulls, so it cannot show what their messages gain. On real machines they were 1.7% of a relay's CPU, all of it held. With all of this, 39 real relays whose hosts took 16% were held for 0.5% of the time.
+The rig has few pulls, so it cannot show what their messages gain. On real machines they were 1.7% of a relay's CPU, all of it held. With the first two changes, 39 real relays whose hosts took 16% were held for 0.5% of the time.
 
 **The port's readers.** After scopes, a profile of blocking at 55% showed that loops slept for 6.5 s in 80 s. Of that, 3.7 s was on the one spare reader of the port, when a second loop had stopped while it read. Each loop may now have a reader.
+
+**A bug that this made.** While a stopped loop kept Control, the first loop went on with video but sent no Pings, and did not know that it had been held up. After 0.2 s its relay took itself for cut off, which sends cameras away.
+A review found it. A late Control now counts as a stall does there, and `TestARelayWhoseSharedWorkStandsStillIsNotCutOff` fails without that. The stops below were made before that fix.
 
 ### One loop stopped for 0.5 s
 
