@@ -9,6 +9,6 @@ x264 keeps a sixth under its declared rate, so it always leaves some unused, and
 
 **Fix.** A reading that is not good to 5% lapses after 3 s, unless later ones bear it out (`bwe/ladder.go`). To keep no such reading at all mended it too, but changed the first seconds of six scenarios that did not have the bug.
 
-**Test.** `TestALayersFirstKeyframeIsNotTakenForItsRateForGood`.
+**Test.** `TestALayersFirstKeyframeIsNotTakenForItsRateForGood`. On the real programs the viewer then had its layer within 14 s in all twelve runs with H.264, and in five of six with VP8. The sixth took 22 s, which was not traced.
 
 **Cost.** If a scene comes to rest in a layer's first two seconds, the viewer then goes by the camera's own figure alone.
