@@ -37,6 +37,15 @@ There is no threshold of size in it. `TestAKeptRouteIsTheOneThatWouldBeChosenAfr
 `make same` with `LARGEST=12000` found 222 reports the same and none different, for all but the claims, the pulls' messages, `Probe` and `Poll`. With those, the usual 176 are the same.
 The plan of refuges is not the same to the packet: it is made from the loads of one instant, and no longer at each camera's next review. A refuge that closes leaves its cameras to the hash until the next second.
 
+That changes the packets of `world-small`. On its own seed, in one run each:
+
+| | Failovers: median, 99%, slowest | Worst 1% | `failover` | `right_layer` | `base_flows`, and by the stricter reading | `steady` |
+|---|---|--:|--:|--:|--:|--:|
+| `cb79b052` | 1.47, 2.40, 3.52 s | 94.3% | 4 | 5 | 4, 14 | 0 |
+| After | 1.37, 2.35, 3.47 s | 95.3% | 4 | 9 | 5, 23 | **1** |
+
+The break of `steady` is a WebSocket behind a policer of 1.4 Mbps, which changed layer a fifth time 11 s after its region was lost. It was not traced, and is not among the scenario's known misses, so that run fails them.
+
 ## On the rig
 
 `lab/robbery` with `-steal 0 -join-over 8s -duration 42s`, two real relays on four cores of a busy host, in alternating runs. Each figure is one run, in percent of one core, from a profile of 22 s.
