@@ -7,11 +7,13 @@
 - [A bad token displaced a good one](access/a-bad-token-displaced-a-good-one.md)
 - [A guest's download ended with the live span](access/a-download-ended-with-the-live-span.md)
 - [A file that had been in the way passed for a disk that had gone](access/a-file-in-the-way-passed-for-a-disk-that-had-gone.md)
+- [An object that hung, a race for the last links, and a late upload](access/a-hanging-object-a-race-for-links-and-a-late-upload.md)
 - [A key file that hung stopped sessions from expiring](access/a-key-file-that-hangs.md)
 - [A revocation never reached a relay in a container](access/a-key-file-that-was-mounted-alone.md)
 - [A relay that knew no other said that no pilot was there](access/a-lone-relay-denied-the-pilot.md)
 - [A NATS password reached the log](access/a-nats-password-in-the-log.md)
 - [A token for NATS reached the log](access/a-nats-token-in-the-log.md)
+- [A new relay saved on a bare share, and made it pass for the store](access/a-new-relay-saved-on-a-bare-share.md)
 - [A token that was made after its name's revocation was revoked](access/a-new-token-was-revoked.md)
 - [A relay with no keys ended clients that had others to try](access/a-relay-with-no-keys-ended-clients.md)
 - [A removal that a peer ignored, and a full disk with no alert](access/a-removal-that-a-peer-ignored.md)
@@ -84,20 +86,24 @@
 - [Downloads were not found from 0, or by address](access/downloads-were-not-found.md)
 - [Guests' links stalled other people's video](access/guests-links-stalled-the-video.md)
 - [Half a certificate chain was taken for a whole one](access/half-a-certificate-chain.md)
+- [Helm renamed a group](access/helm-renamed-a-group.md)
 - [Keys from a pipe were revoked after 4 s](access/keys-from-a-pipe.md)
 - [A small check drew large answers for ever](access/large-answers-to-an-address-that-was-left.md)
 - [Every lead of access, and its outcome](access/leads-of-access-that-were-left.md)
+- [Made-up links kept new guests out](access/made-up-links-kept-guests-out.md)
 - [Names in the file of groups were read as numbers](access/names-were-read-as-numbers.md)
 - [One unreadable object hid the rest](access/one-unreadable-object-hid-the-rest.md)
 - [Places for connections, and the last key](access/places-and-keys.md)
 - [A relay with no keys said that it was ready](access/ready-with-no-keys.md)
 - [Renew forgot a good token](access/renew-forgot-a-good-token.md)
 - [A finding and a link were saved beneath a mount point](access/saved-beneath-a-mount-point.md)
+- [Sightings of postdated tokens went to relays that were leaving](access/sightings-went-to-relays-that-were-leaving.md)
 - [Sign-outs filled their list, and one that no other relay had heard looked complete](access/sign-outs-filled-their-list-and-went-unheard.md)
 - [Signing in again lost the wall](access/signing-in-again-lost-the-wall.md)
 - [A token fetched stills from 3 s before it was made](access/stills-from-before-a-token.md)
 - [The operator's page took its token to localhost](access/the-operators-page-dialled-localhost.md)
 - [The browser's player forgot a good token for one that came too soon](access/the-page-forgot-a-good-token.md)
+- [Three gaps of a sign-out](access/three-gaps-of-a-sign-out.md)
 - [Three ordinary stores refused findings or links](access/three-ordinary-stores-refused-findings-or-links.md)
 - [Clients took their tokens to a web server that had a relay's old address](access/tokens-to-a-stranger.md)
 - [Two claims of a provider were misjudged](access/two-claims-of-a-provider-were-misjudged.md)
@@ -144,6 +150,7 @@
 - [A camera that slows to a frame a second was dark for 11 s](cameras/a-camera-that-slows-to-a-frame-a-second.md)
 - [A device's dead decoder](cameras/a-devices-dead-decoder.md)
 - [A first decoder that started late skipped to a later keyframe](cameras/a-first-decoder-that-started-late.md)
+- [A healthy encoder that skips pictures is dark (open)](cameras/a-healthy-encoder-that-skips-is-dark.md)
 - [H.265 that was joined between keyframes was shown as grey garbage](cameras/a-join-between-keyframes.md)
 - [A joined file lost its pace](cameras/a-joined-file-lost-its-pace.md)
 - [A healthy MJPEG camera went dark for good](cameras/a-jpeg-passed-for-an-sps.md)
@@ -234,6 +241,7 @@
 - [`udp://` sources that went past the tap](cameras/udp-sources-that-went-past-the-tap.md)
 - [A `udp://` camera showed another camera's pictures](cameras/udp-took-every-address.md)
 - [Video that was dropped in silence](cameras/video-that-was-dropped-in-silence.md)
+- [VP8 froze viewers on clean links](cameras/vp8-froze-clean-links.md)
 - [Which picture is ffmpeg complaining of?](cameras/which-picture-a-complaint-is-about.md)
 - [Chance decided which of two programmes was recorded](cameras/which-programme-is-read.md)
 
@@ -278,6 +286,7 @@
 - [The Go client knew only five relays](clients/five-relays.md)
 - [Late frames went to a relay with no delayed viewer](clients/late-frames-while-a-relay-searches.md)
 - [A path that loses every large packet (partly fixed)](clients/small-mtu.md)
+- [Stills of a camera that was left stopped the new picture](clients/stills-of-a-camera-that-was-left-stopped-the-picture.md)
 - [A page that has stopped](clients/stopped-pages.md)
 - [The live page gave false reasons, and showed false gaps](clients/the-live-page-gave-false-reasons.md)
 - [The operator's page showed no loss, too many viewers, and no cause](clients/the-operators-page-misled.md)
@@ -299,6 +308,7 @@
 - [Without NATS, a full relay named no other](cluster/a-full-relay-without-nats.md)
 - [A goodbye just before a stop was not saved](cluster/a-goodbye-just-before-a-stop-was-not-saved.md)
 - [A relay that was back from a cut did not know of a new one](cluster/a-healed-relay-did-not-know-a-new-one.md)
+- [A held seat was given up outside Control](cluster/a-held-seat-was-given-up-outside-control.md)
 - [A camera that was killed was still offered](cluster/a-killed-camera-was-still-offered.md)
 - [160 idle relays did not form a cluster](cluster/a-large-cluster-did-not-form.md)
 - [After a restart of all, a complete list lacked a camera that only a peer's disk had](cluster/a-list-did-not-heed-a-peers-disk.md)
@@ -335,16 +345,22 @@
 - [Bystanders froze when a relay was lost at just over 60% load](cluster/bystanders-froze-past-the-reserve.md)
 - [Cameras were denied after a restart of their relays](cluster/cameras-were-denied-after-a-restart.md)
 - [Relays stayed deaf after NATS had refused their subscriptions](cluster/deaf-after-nats-refused-a-subscription.md)
+- [Each question to a late peer cost a TLS handshake](cluster/each-question-to-a-late-peer-cost-a-tls-handshake.md)
 - [A stated egress left viewers dark](cluster/egress-left-viewers-dark.md)
 - [A stated egress took the seat of a viewer who hopped](cluster/egress-took-the-seat-of-a-viewer-who-hopped.md)
 - [Lists lacked a camera that began just after its relay had lost NATS](cluster/every-list-asks.md)
+- [Every relay swept its peers for a late relay's cameras](cluster/every-relay-swept-for-a-late-relays-cameras.md)
 - [A nearly full cluster refused newcomers while seats were idle](cluster/idle-seats.md)
 - [Newcomers take the seats that are kept for a failover: still open](cluster/kept-seats-that-newcomers-take.md)
 - [While a relay was cut off, every list of cameras was short](cluster/lists-across-a-cut.md)
+- [Missing cameras had the whole fleet questioned twice a second](cluster/missing-cameras-had-the-whole-fleet-questioned.md)
 - [One newcomer lowered everybody to the base layer](cluster/one-newcomer-lowered-everybody.md)
+- [One stopped loop froze every viewer of its relay](cluster/one-stopped-loop-froze-every-viewer.md)
 - [Late relays lost their direct sessions](cluster/relays-lost-their-direct-sessions.md)
 - [With `--loops`, a cluster with room for a failure refused standbys](cluster/seats-kept-twice-by-loops.md)
 - [Quick hops left seats behind](cluster/seats-that-hops-left-behind.md)
+- [Standbys all moved to the one relay that had seats](cluster/standbys-all-moved-to-the-one-relay-with-seats.md)
+- [Viewers looked for cameras that were known to be silent](cluster/viewers-looked-for-cameras-that-were-known-to-be-silent.md)
 - [A relay off NATS: a camera that returned there was slow, and its return to NATS hid cameras](cluster/when-a-relay-off-the-bus-changes.md)
 
 ## edges
@@ -472,6 +488,7 @@
 - [Documents that were false, or had been weakened (partly open)](lab/bug-70-documents-that-were-false.md)
 - [What fails when the drills have only three cores](lab/drills-on-three-cores.md)
 - [The fixes up to `b42cf987`, and what each cost](lab/fixes-and-their-costs.md)
+- [No gate ran the default layers](lab/no-gate-ran-the-default-layers.md)
 - [Pages reloaded in a new network namespace](lab/pages-reloaded-in-a-new-namespace.md)
 - [What the random search found](lab/random-search.md)
 - [Six older plans of faults, run again](lab/six-older-plans-run-again.md)
@@ -483,11 +500,14 @@
 - [Over UDP a bucket still hid a limit, in two ways](layers/a-bucket-that-hides-a-limit.md)
 - [A far viewer kept trying a layer that froze it](layers/a-climb-that-is-just-too-far.md)
 - [A far viewer froze at each try for the top layer](layers/a-far-viewer-kept-trying.md)
+- [A layer's first keyframe stood for its rate, for good](layers/a-first-keyframe-stood-for-the-rate.md)
 - [The ceiling on padding kept viewers from a very fast layer](layers/a-layer-beyond-the-ceiling.md)
 - [A layer with one packet in a frame freezes at a run of losses (open)](layers/a-layer-of-one-packet-a-frame.md)
 - [A longer route passed for a queue for minutes](layers/a-longer-route.md)
+- [A camera's pause dropped viewers a layer](layers/a-pause-dropped-a-layer.md)
 - [A relay that lags, on links that we had not tried it with](layers/a-relay-that-lags.md)
 - [A camera restarted while a viewer's link was too slow, and the viewer stayed dark for good](layers/a-restart-while-a-link-is-starved.md)
+- [A stall that passed for deafness](layers/a-stall-that-passed-for-deafness.md)
 - [A steep fall stopped the picture for over 2 s](layers/a-steep-fall.md)
 - [Through jitter, a link just over an edge was read as just under it](layers/an-edge-that-was-narrowly-missed.md)
 - [An upload fills a deep queue on the way back (mended for near viewers on UDP)](layers/an-upload-that-fills-the-way-back.md)
@@ -571,6 +591,7 @@
 - [A viewing had time that was not watched](operations/time-that-was-not-watched.md)
 - [No alert fired for an expired gateway token, or a closed port for video](operations/two-alerts-did-not-fire.md)
 - [`camera.up` for a dead camera, and `camera.down` for a watched one](operations/up-for-a-dead-camera.md)
+- [A drain counted viewers twice, and uplinks went by the whole IPv6 address](operations/viewers-counted-twice-and-uplinks-by-whole-address.md)
 - [The list of viewers hid a silent relay's](operations/viewers-of-a-silent-relay.md)
 - [Webhooks fell ever later while the first relay could not reach the receiver](operations/webhooks-fell-ever-later.md)
 - [One wrong clock misdated a camera's webhooks for good](operations/webhooks-were-dated-ahead.md)
@@ -621,6 +642,7 @@
 - [A backup spoilt clips](recording/a-backup-spoilt-clips.md)
 - [A blank credentials file stopped the agent](recording/a-blank-credentials-file-stopped-the-agent.md)
 - [A camera that slowed was misdated, or listed as damaged](recording/a-camera-that-slowed.md)
+- [A camera that may have been kept dark ended with status 0](recording/a-camera-that-was-kept-dark-ended-with-status-0.md)
 - [A changeover passed for a source with no video of its own](recording/a-changeover-passed-for-a-source-with-no-video.md)
 - [A checksum was not written, and nobody was told](recording/a-checksum-that-was-not-written.md)
 - [A clip began, or went on, where no decoder could](recording/a-clip-began-where-no-decoder-could.md)
@@ -629,6 +651,7 @@
 - [A clip passed over recorded time in silence](recording/a-clip-passed-over-recorded-time.md)
 - [A cut-off clip kept its true name, and a still got another's position](recording/a-clip-under-its-name-too-soon.md)
 - [A closed reader or terminal killed `watch --save`](recording/a-closed-reader-killed-a-saved-picture.md)
+- [A last picture that a hang-up cut off was counted nowhere](recording/a-cut-last-picture-was-counted-nowhere.md)
 - [Keys that may not list never uploaded a damaged piece](recording/a-damaged-piece-was-not-uploaded.md)
 - [RIST's buffer died with its receiver](recording/a-dead-rist-receiver.md)
 - [A disk ran out of files](recording/a-disk-ran-out-of-files.md)
@@ -660,6 +683,7 @@
 - [A dead decoder cost the recording of a source that ffmpeg reads](recording/a-pipes-dead-decoder.md)
 - [A playlist's frames were dated by when ffmpeg asked for them](recording/a-playlist-is-dated-by-when-it-is-asked.md)
 - [A playlist lost pictures with its decoder, and at a stop](recording/a-playlists-dead-decoder.md)
+- [HLS recorded video twice, or lost it, where bytes and numbers misled](recording/a-playlists-end-was-judged-by-bytes-and-numbers.md)
 - [A proved loss was listed with no length](recording/a-proved-loss-had-no-length.md)
 - [A proxy's page passed for the store](recording/a-proxys-page-passed-for-the-store.md)
 - [A clip's receipt hid its holes](recording/a-receipt-that-hid-holes.md)
@@ -676,6 +700,7 @@
 - [A second flight by HLS was never recorded](recording/a-second-flight-by-hls.md)
 - [A second merge kept a short piece](recording/a-second-merge-kept-a-short-piece.md)
 - [A sender of single slices lost its first group of pictures, and its last picture](recording/a-sender-of-single-slices.md)
+- [Wrong times were called proved, after a clock was set back or a playlist paused](recording/a-set-back-clock-stayed-proved.md)
 - [A disk that ran short killed the gateway, and lost it far more pieces than it needed to](recording/a-short-disk-killed-the-gateway.md)
 - [A playlist with exact dates stayed 0.9 s early after a short pause](recording/a-short-pause-was-misdated.md)
 - [A stream of under 4 kB that followed a container was not recorded](recording/a-short-stream-after-a-container.md)
@@ -707,6 +732,7 @@
 - [Three untruths of a recording that had been copied](recording/copies-of-a-recording-told-untruths.md)
 - [Pictures with no timestamps were misdated when their rate changed](recording/counted-pictures-were-misdated.md)
 - [DASH showed and recorded an earlier flight as this one](recording/dash-recorded-an-earlier-flight.md)
+- [DASH recorded an earlier flight, if its manifest had no date](recording/dash-took-a-leftover-for-its-first-segment.md)
 - [Decoders that died slowly, or often, cost a recorded source its connection](recording/decoders-that-died-slowly-or-often.md)
 - [Many pieces that kept failing held up all others](recording/failing-pieces-held-up-all-others.md)
 - [Five faults of sources that are still open](recording/five-faults-of-sources-that-are-open.md)
@@ -722,6 +748,7 @@
 - [Lost HLS segments passed for a restart](recording/lost-segments-passed-for-a-restart.md)
 - [Stills and clips of intra-refresh video with many slices were garbled](recording/many-slices-garbled-clips.md)
 - [MPEG video of two sizes was one clip](recording/mpeg-of-two-sizes-was-one-clip.md)
+- [Damaged MPEG-1, -2 and -4 was listed as sound](recording/mpeg-was-sound-without-a-check.md)
 - [Notes of unchecked pieces filled the disk](recording/notes-of-unchecked-pieces-filled-the-disk.md)
 - [One piece vouched for all before it](recording/one-piece-vouched-for-all.md)
 - [One take's holes were hidden by another, or laid on it](recording/one-takes-holes-were-anothers.md)
@@ -735,6 +762,7 @@
 - [Recordings did not play in Firefox, stuck at holes, and lost their place](recording/recordings-in-firefox.md)
 - [Recovery cut off sound video](recording/recovery-cut-off-sound-video.md)
 - [RTMP lost the end of a flight](recording/rtmp-lost-the-end-of-a-flight.md)
+- [An RTMP sender that wants acknowledgements lost the end of its flight](recording/rtmp-was-acknowledged-over-a-queue.md)
 - [RTP dropped pictures with many small slices](recording/rtp-dropped-pictures-of-many-slices.md)
 - [RTSP dropped the packets that waited at its end](recording/rtsp-dropped-what-waited-at-its-end.md)
 - [Saved output was not synced](recording/saved-output-was-not-synced.md)
@@ -757,6 +785,7 @@
 - [An upload passed over pieces](recording/upload-passed-over-pieces.md)
 - [Uploads were slow, and out of order, after refused keys](recording/uploads-were-slow-after-refused-keys.md)
 - [Valid video was not recorded](recording/valid-video-was-not-recorded.md)
+- [Playlists of FLV or NUT were left to ffmpeg, and an MP4's colours were ignored](recording/what-only-a-playlists-container-said.md)
 - [A stop lost what had reached the machine](recording/what-srt-holds-at-a-stop.md)
 - [Frames with no timestamp kept a time that had proved wrong](recording/written-frames-are-dated-again.md)
 

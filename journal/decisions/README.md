@@ -49,6 +49,7 @@
 - [The age of a source](cameras/source-age.md)
 - [SRT's backlogs and drift](cameras/srt-backlogs-and-drift.md)
 - [The camera's side trusts nobody](cameras/the-cameras-side-trusts-nobody.md)
+- [The frame after a keyframe](cameras/the-frame-after-a-keyframe.md)
 - [The source's colours, and 8.5 s that were a colour](cameras/the-sources-colours.md)
 - [What the agent can prove of an age, and of its cause](cameras/what-the-agent-can-prove.md)
 - [Withholding after any gap that could have held a reference picture](cameras/withholding-after-any-gap.md)
@@ -99,6 +100,7 @@
 - [The whole fleet](cluster/the-whole-fleet.md)
 - [The whole target, in virtual time](cluster/the-world-in-virtual-time.md)
 - [Viewers as the messengers of a split (not taken)](cluster/viewers-as-the-messengers-of-a-split.md)
+- [What one late relay costs the others](cluster/what-one-late-relay-costs.md)
 - [Relays that know their zone](cluster/zones.md)
 
 ## edges
@@ -191,6 +193,7 @@
 ## recording
 
 - [A whole recording](recording/a-whole-recording.md)
+- [A gateway checks recordings with its idle cores](recording/checking-with-idle-cores.md)
 - [Every recorded picture starts unchecked](recording/every-picture-starts-unchecked.md)
 - [Playing recordings on the page](recording/playing-recordings.md)
 - [Uploading beside live video](recording/uploading-beside-live-video.md)
@@ -215,10 +218,13 @@
 - [What forwarding costs](speed/forwarding-cost.md)
 - [Loops behind one port](speed/loops-behind-one-port.md)
 - [Quiet viewers, longer turns, and what a busy relay has left](speed/quiet-viewers.md)
+- [A relay's work for a camera, in a fleet of any size](speed/reviews-on-change.md)
 - [Several loops in one relay](speed/several-loops.md)
+- [Shared work beside the loops](speed/shared-work-beside-the-loops.md)
 - [Sixty thousand viewers](speed/sixty-thousand-viewers.md)
 - [Splitting the endpoint](speed/splitting-the-endpoint.md)
 - [Storms of joins](speed/storms-of-joins.md)
+- [The slow phases](speed/the-slow-phases.md)
 - [Wakes, small sends and huge pages](speed/wakes-sends-and-pages.md)
 - [Three slow failovers, and whether fewer reports caused them](speed/was-it-the-quiet-mode.md)
 - [The WebRTC shell](speed/webrtc-shell.md)
