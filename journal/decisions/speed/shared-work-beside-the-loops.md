@@ -3,7 +3,7 @@
 **The problem.** Any work on what a relay's loops share was a `Control`, which [held all of them](loops-behind-one-port.md). On real machines they were held for a fifth to a half of the time, and a thread that lost its core in a Control stopped everybody's video.
 The aims were loops held for under 1% of the time among 160 relays, a stopped loop that freezes only its own viewers, `make test-collapse FLAGS="--steal 0.55 --churn 4"` in five runs of five, and 10 ms of added delay at p99 with 3,400 viewers on eight cores.
 
-**The outcome.** The first three were reached, with the exceptions under "What stands in the way". **The delay was not:** it fell from 15 to 18 ms to 11 to 14.5.
+**The outcome.** The first two were reached, with the exceptions under "What stands in the way". **The collapse's test passed in four of the last five runs,** and in eight of nine with the last changes. **The delay is missed too:** it fell from 15 to 18 ms to 11 to 14.5.
 
 ## What held the loops
 
@@ -48,7 +48,7 @@ With one loop nothing changed: `make same LARGEST=1500` found 165 reports the sa
 
 ## What each change gained
 
-The rig's host was shared with other work, so its costs vary by a fifth. The last two rows also have other changes of those hours, to reviews, sweeps and probes.
+The rig's host was shared with other work, so its costs vary by a fifth. The last three rows also have other changes of those hours, to reviews, sweeps and probes.
 
 | Build | Held, with no robbery | At 55%, with churn: dark viewers | Held | Peers' Pings at p99 |
 |---|--:|--:|--:|--:|
@@ -57,6 +57,7 @@ The rig's host was shared with other work, so its costs vary by a fifth. The las
 | Scopes | **0.08%** | | | |
 | With pulls' Need and Supply taken apart | | 0.9%, **2.8%** | 0.3% | 180, 200 ms |
 | With no wait for the lock, and a reader for each stuck loop | 0.12% | 0.1%, 0, 0, 0 | 0.1 to 0.2% | 78 to 102 ms |
+| `f67ba221`, with the fix below | | 0, 0, 0.4%, 0.8%, **4.0%** | 0.2 to 0.4% | 79 to 181 ms |
 
 The rig has few pulls, so it cannot show what their messages gain. On real machines they were 1.7% of a relay's CPU, all of it held. With the first two changes, 39 real relays whose hosts took 16% were held for 0.5% of the time.
 
@@ -110,9 +111,10 @@ In each of two runs at 30%, one of the two real relays had the change and the ot
 
 ## What stands in the way
 
+- **The run that failed** had up to 17% of its viewers dark for 12 s, as the last ones joined. The relays had taken both layers, and each refused up to 52 offers a second. The rig's own host was overloaded during the last three runs, with a load of 278 at their end, and its clients stalled for up to 162 ms. We did not run it again on a quiet one.
 - **Go stops the world twice in each collection,** and waits for any thread that has lost its core. At 55% each stop took 26 to 87 ms, and at 30% they added up to 1.5% of the time while viewers joined. Only less garbage would help.
 - **The last 0.1% is still held.** It is rebalancing, once a second, and the work on cameras whose viewers are on several loops. A loop that stops just then freezes those that it holds. On real machines, thin links and evacuations add to it.
-- **A loop that stops in Control stops all shared work,** though no video. Offers, failovers and beats wait for it. At 55% the lock is taken for 13 to 17% of the time, for 6% with no robbery.
+- **A loop that stops in Control stops all shared work,** though no video. Offers, failovers and beats wait for it. At 55% the lock is taken for 13 to 28% of the time, for 6% with no robbery.
 - **A loop that stops while it reads the port** keeps one batch of other loops' datagrams, or for a moment the lock of an inbox. Loops slept on inboxes for 2 s in 80 s at 55%. A socket for each loop would need the kernel to know each session's loop.
 - **One wait is left by choice.** A full relay may give one viewer's reserved or borrowed seat to another. It then waits for the first viewer's loop, since the alternative is to refuse a failover.
 - **The delay's last 1 to 4 ms.** Shared work no longer adds to it. [The other sources](eight-cores.md#what-made-frames-late) are collections and the common ramp, and we did not measure them again.
