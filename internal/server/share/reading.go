@@ -24,7 +24,7 @@ const (
 )
 
 // ErrUnreadable is wrapped by a failure that is one object's own. Any other failure is the store's.
-var ErrUnreadable = errors.New("the store's copy is missing, damaged, stuck, or of a later release")
+var ErrUnreadable = errors.New("the store's copy is missing, damaged, or of a later release")
 
 // errContent is a failure that no further try would mend.
 var errContent = errors.New("its content is wrong")
@@ -35,7 +35,7 @@ func Insist(ctx context.Context, try func(context.Context) error, well func(ctx 
 	err := try(ctx)
 	ctx = archive.WithoutRetries(ctx)
 	for tries := 1; err != nil && well(ctx, err); tries++ {
-		if tries == mostTries || errors.Is(err, errContent) || errors.Is(err, errHangs) {
+		if tries == mostTries || errors.Is(err, errContent) {
 			return fmt.Errorf("%w: %w", ErrUnreadable, err)
 		}
 		err = try(ctx)
@@ -46,7 +46,15 @@ func Insist(ctx context.Context, try func(context.Context) error, well func(ctx 
 // Read shows the first bytes of an object to decode, which fails if they are not what they should be.
 func Read(ctx context.Context, s Store, key string, most int64, decode func([]byte) error) error {
 	folder, name := path.Split(key)
-	well := func(ctx context.Context, failure error) bool {
+	err := Insist(ctx, func(ctx context.Context) error {
+		data, err := s.Get(ctx, key, most)
+		if err == nil {
+			if err = decode(data); err != nil {
+				return fmt.Errorf("%w: %w", errContent, err)
+			}
+		}
+		return err
+	}, func(ctx context.Context, failure error) bool {
 		// Whatever answered may not have been the store. So that must list, and say of another object that there is none.
 		next, err := s.List(ctx, path.Clean(folder), strings.TrimSuffix(name, path.Ext(name)), 2)
 		if err != nil || errors.Is(failure, errContent) || !slices.Contains(next, name) {
@@ -54,16 +62,7 @@ func Read(ctx context.Context, s Store, key string, most int64, decode func([]by
 		}
 		_, err = s.Get(ctx, key+".absent", 1)
 		return errors.Is(err, fs.ErrNotExist)
-	}
-	err := Insist(ctx, func(ctx context.Context) error {
-		data, err := getUnlessItHangs(ctx, s, key, most, well)
-		if err == nil {
-			if err = decode(data); err != nil {
-				return fmt.Errorf("%w: %w", errContent, err)
-			}
-		}
-		return err
-	}, well)
+	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", key, err)
 	}

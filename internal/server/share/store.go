@@ -18,7 +18,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -26,7 +25,6 @@ import (
 	"strings"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/mounted"
@@ -67,7 +65,7 @@ func FolderIn(root, note string) *mounted.Disk {
 
 // OnDisk returns the Store in such a folder. Until the folder has been seen, it fails unless isNew returns nil.
 func OnDisk(folder *mounted.Disk, isNew func() error) Store {
-	return dir{filepath.Dir(folder.Path), folder, isNew, semaphore.NewWeighted(mostDiskCalls), new(singleflight.Group)}
+	return dir{filepath.Dir(folder.Path), folder, isNew, semaphore.NewWeighted(mostDiskCalls)}
 }
 
 // versioned is the start of every object.
@@ -89,7 +87,6 @@ type dir struct {
 	disk  *mounted.Disk
 	isNew func() error
 	calls *semaphore.Weighted
-	reads *singleflight.Group // so that a file which hangs holds one call, however often it is asked for
 }
 
 const unfinished = ".unfinished"
@@ -125,7 +122,12 @@ func (d dir) check() error {
 	if seen, _ := d.disk.Seen(); err != nil || seen {
 		return err
 	}
-	return d.isNew()
+	if err = d.isNew(); err != nil && d.disk.Check() == nil {
+		if seen, _ := d.disk.Seen(); seen { // a peer has made it meanwhile
+			return nil
+		}
+	}
+	return err
 }
 
 func (d dir) path(key string) string {
@@ -179,26 +181,14 @@ func create(name string, data []byte) error {
 }
 
 func (d dir) Get(ctx context.Context, key string, most int64) ([]byte, error) {
-	if err := d.calls.Acquire(ctx, 1); err != nil { // or each key that is asked of a disk which hangs would hold a goroutine
-		return nil, err
-	}
-	d.calls.Release(1)
-	read := d.reads.DoChan(fmt.Sprint(key, " ", most), func() (any, error) {
-		return onDisk(context.WithoutCancel(ctx), d, func() ([]byte, error) {
-			file, err := os.Open(d.path(key))
-			if err != nil {
-				return nil, err
-			}
-			defer file.Close()
-			return io.ReadAll(io.LimitReader(file, most))
-		})
+	return onDisk(ctx, d, func() ([]byte, error) {
+		file, err := os.Open(d.path(key))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return io.ReadAll(io.LimitReader(file, most))
 	})
-	select {
-	case result := <-read:
-		return result.Val.([]byte), result.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 func (d dir) List(ctx context.Context, folder, after string, most int) ([]string, error) {

@@ -2,6 +2,7 @@ package share
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -100,5 +101,15 @@ func TestWhatALoneRelayFirstSavesOnABareShareOutlastsTheSharesReturn(t *testing.
 	testkit.Must(0, os.Rename(filepath.Join(share, archive.SharedFolder), filepath.Join(root, archive.SharedFolder)))
 	if keys, err := lone.List(t.Context(), "f", "", 9); len(keys) != 2 {
 		t.Errorf("it is hidden: %q, %v", keys, err)
+	}
+}
+
+func TestAFolderThatAPeerMakesWhileItIsAskedIsNotMissing(t *testing.T) {
+	folder := FolderIn(t.TempDir(), "")
+	store := OnDisk(folder, func() error {
+		return errors.Join(os.Mkdir(folder.Path, 0o700), errors.New("a peer has seen it"))
+	})
+	if _, err := store.List(t.Context(), "f", "", 9); err != nil {
+		t.Error(err)
 	}
 }

@@ -9,3 +9,5 @@
 | On `rclone serve s3` a late upload was `not known` | Disorder was looked for only in the page that was read | The first full page makes the process ask for the keys after one that the store lacks. A store that sorts can do that, and this one begins at its start. Such a store's listings are read to their end, so any disorder is seen, and refused | One request for each process. On such a store, each list reads its whole folder |
 
 **Tests.** `TestAnObjectWhoseReadingHangsHidesNoOther`, `TestRequestsAtOnceDoNotPassTheLimitOfLinks` and `TestAStoreThatListsByTheTimeOfWritingIsFoundOut` are no longer expected to fail, and each checks more. The first also waits for its readings to end. `TestOnlyAnObjectThatAloneNeverComesIsSaidToHang` is new.
+
+The first of these fixes was [undone](slow-objects-were-called-stuck.md).
