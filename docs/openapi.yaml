@@ -752,6 +752,7 @@ components:
         authorization_endpoint: {type: string}
         token_endpoint: {type: string}
         revocation_endpoint: {type: string}
+        cluster: {type: string, description: "The same at all relays with one secret, issuer and client ID. The pages name their cookie by it."}
     Holder:
       type: object
       required: [name, id, now]

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
@@ -28,14 +29,19 @@ func openSignIn(s *Server) error {
 var nobodySignsIn = refuse(http.StatusNotImplemented, "nobody signs in at this relay, since it was started without --oidc-issuer")
 
 // describeSignIn tells anybody where a page signs in.
-func (d *door) describeSignIn(w http.ResponseWriter, r *http.Request) *problem {
-	if d.people == nil {
+func (s *Server) describeSignIn(w http.ResponseWriter, r *http.Request) *problem {
+	if s.door.people == nil {
 		return nobodySignsIn
 	}
-	client, err := d.people.Client(r.Context())
+	client, err := s.door.people.Client(r.Context())
 	if err != nil {
 		return refuse(http.StatusServiceUnavailable, "%v", err)
 	}
+	name := fmt.Sprintf("sign-in %q %q", client.Issuer, client.ClientID)
+	if s.config.Secret == "" { // a lone relay
+		name += string(s.addrs.URL)
+	}
+	client.Cluster = s.config.Secret.Mark(name)
 	reply(w, http.StatusOK, client)
 	return nil
 }

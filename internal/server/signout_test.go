@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -130,5 +131,21 @@ func TestARelayThatHasNotHeardOfASignOutDoesNotSignTheNextPersonInAsTheFirst(t *
 	f.mustAnswer("GET", relays[0].url+"/api/me", ada, http.StatusUnauthorized)
 	if next := call("GET", relays[1].url+"/api/me", p.Sign(signInAt("ada", began)), ""); next.StatusCode == http.StatusOK {
 		t.Errorf("beyond the cut, the next person is %s", next.body)
+	}
+}
+
+func TestOnlyTheRelaysOfOneClusterGiveThePagesCookieTheSameName(t *testing.T) {
+	f, staging := newFirm(t), newFirm(t)
+	config := server.Config{SignIn: f.provider().Config}
+	nameAt := func(r relay) string {
+		var client struct{ Cluster string }
+		eventually(t, "it has read the provider", func() bool {
+			got := call("GET", r.url+"/api/signin", "", "")
+			return got.StatusCode == 200 && json.Unmarshal([]byte(got.body), &client) == nil
+		})
+		return client.Cluster
+	}
+	if a, b, other := nameAt(f.start(config)), nameAt(f.start(config)), nameAt(staging.start(config)); a != b || a == other {
+		t.Errorf("the names are %q and %q, and %q at another cluster", a, b, other)
 	}
 }

@@ -43,6 +43,7 @@ type Client struct {
 	AuthorizationEndpoint string `json:"authorization_endpoint"`
 	TokenEndpoint         string `json:"token_endpoint"`
 	RevocationEndpoint    string `json:"revocation_endpoint,omitempty"`
+	Cluster               string `json:"cluster,omitempty"` // added by the relay: the same wherever a sign-out here should count
 }
 
 // published is what the provider says of itself.

@@ -4,9 +4,12 @@
 
 const LIFE = 400 * 24 * 3600; // the longest that browsers allow
 
-/** @typedef {{client_id: string}} Client */
+/** @typedef {{cluster?: string}} Client */
 
-const nameFor = (/** @type {Client} */ client) => `steadycast-farewell-${encodeURIComponent(client.client_id)}`;
+const isSecure = location.protocol === 'https:';
+
+// A browser lets no http:// site set a cookie with that prefix.
+const nameFor = (/** @type {Client} */ client) => `${isSecure ? '__Secure-' : ''}steadycast-farewell-${client.cluster}`;
 
 /**
  * Returns what tells the last sign-out from others, which is empty if there was none, and whether a password is still due after it.
@@ -24,8 +27,9 @@ export function lastSignOut(client) {
  * @param {string} value
  */
 function write(client, value) {
+  if (!client.cluster) return;
   const cookie = `${nameFor(client)}=${value}`;
-  const rest = `path=/; max-age=${LIFE}; samesite=lax${location.protocol === 'https:' ? '; secure' : ''}`;
+  const rest = `path=/; max-age=${LIFE}; samesite=lax${isSecure ? '; secure' : ''}`;
   const labels = location.hostname.split('.');
   // A browser refuses a public suffix, such as co.uk, and a part of an IP address.
   for (let from = labels.length - 2; from >= 0; from--) {

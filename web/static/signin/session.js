@@ -13,6 +13,7 @@ import { lastSignOut } from './farewell.js';
  * @property {string} authorization_endpoint
  * @property {string} token_endpoint
  * @property {string} [revocation_endpoint]
+ * @property {string} [cluster] Missing if an earlier release gave it.
  * @property {number} [lag] Added by the page: how old the provider's new tokens seem to a relay, in milliseconds. Some date them back.
  *
  * @typedef {object} Session Its times are by this browser's clock, which may be wrong.
