@@ -13,26 +13,52 @@ import (
 	"github.com/steadycast/steadycast/internal/base/mounted"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/server/overview"
+	"github.com/steadycast/steadycast/internal/server/share"
 )
 
 // A directory store with no shared folder is either new, or the bare place of a share. A relay that has never seen the folder asks its peers which.
+
+const shortestPause = 250 * time.Millisecond // between two questions to peers that do not all answer
 
 // newStore decides whether a store without the shared folder may pass for an empty one.
 type newStore struct {
 	*Server
 	folder *mounted.Disk
-	isNew  atomic.Bool
+	isNew  atomic.Bool // no peer has said otherwise since all answered, so a silent one need not be waited for
 	asking singleflight.Group
+	stands time.Time // until when the last word that it is new is not asked for again; under asking
 }
 
 func (s *Server) sharesADirectory() bool { return s.config.Share && s.recordings.disk != nil }
 
 // watchFolder has the folder known to have been there, though only another relay has been asked for it.
 func (s *Server) watchFolder() {
-	if s.sharesADirectory() {
-		look := func() { s.recordings.shared.List(s.life, "none", "", 1) }
-		look()
-		s.every(time.Second, look)
+	if !s.sharesADirectory() {
+		return
+	}
+	unasked := share.OnDisk(s.recordings.newStore.folder, func() error { return nil })
+	look := func() { unasked.List(s.life, "none", "", 1) }
+	look()
+	s.goroutines.Go(s.recordings.newStore.keepAsking)
+	s.every(time.Second, look)
+}
+
+// keepAsking learns what the peers know before any of them dies. It asks ever more seldom, since one may never answer.
+func (n *newStore) keepAsking() {
+	const longestPause = 30 * time.Second
+	for began := time.Now(); ; {
+		if seen, _ := n.folder.Seen(); !seen {
+			n.ask()
+		}
+		pause := min(max(time.Since(began)/10, shortestPause), longestPause)
+		if n.isNew.Load() {
+			pause = longestPause
+		}
+		select {
+		case <-time.After(pause):
+		case <-n.life.Done():
+			return
+		}
 	}
 }
 
@@ -47,21 +73,32 @@ func (s *Server) folderWord() overview.Folder {
 
 // confirm returns nil if the store is new. It waits a moment for peers that are starting too.
 func (n *newStore) confirm() error {
-	const patience, pause = 3 * time.Second, 250 * time.Millisecond
-	if n.isNew.Load() {
-		return nil
-	}
-	_, err, _ := n.asking.Do("", func() (any, error) {
-		for began := time.Now(); ; time.Sleep(pause) {
-			if final, err := n.askPeers(); final || time.Since(began) > patience || n.life.Err() != nil {
-				return nil, err
-			}
+	const patience = 3 * time.Second
+	for began := time.Now(); ; time.Sleep(shortestPause) {
+		if final, err := n.ask(); final || time.Since(began) > patience || n.life.Err() != nil {
+			return err
 		}
-	})
-	return err
+	}
 }
 
-// askPeers takes the store for new if no peer has seen the folder, and either one has found that out before or all have answered.
+// ask is askPeers, shared by the callers of one moment. A yes that had to wait for a peer which hangs
+// stands for a few seconds, so that the peer does not hold up each of a request's calls.
+func (n *newStore) ask() (final bool, _ error) {
+	result, err, _ := n.asking.Do("", func() (any, error) {
+		began := time.Now()
+		if began.Before(n.stands) {
+			return true, nil
+		}
+		final, err := n.askPeers()
+		if took := time.Since(began); err == nil && took >= peerPatience {
+			n.stands = began.Add(5 * took)
+		}
+		return final, err
+	})
+	return result.(bool), err
+}
+
+// askPeers takes the store for new if no peer has seen the folder, and either some relay has found that out before or all have answered.
 func (n *newStore) askPeers() (final bool, _ error) {
 	members, err := n.denials.members(n.life)
 	if err != nil {
@@ -77,10 +114,11 @@ func (n *newStore) askPeers() (final bool, _ error) {
 		words[i], silent[i] = report.Folder, report.Folder.Unsure || no != nil && !slices.Contains(members.Retired, peer)
 	})
 	if i := slices.IndexFunc(words, func(w overview.Folder) bool { return w.Seen }); i >= 0 {
+		n.isNew.Store(false)
 		return true, fmt.Errorf("%s is missing, though %s has seen it: %w; mount it, or to begin an empty store, create that folder", n.folder.Path, members.All[i], mounted.ErrAway)
 	}
 	allAnswered := members.Complete && !slices.Contains(silent, true)
-	if allAnswered || slices.ContainsFunc(words, func(w overview.Folder) bool { return w.New }) {
+	if allAnswered || n.isNew.Load() || slices.ContainsFunc(words, func(w overview.Folder) bool { return w.New }) {
 		n.isNew.Store(true)
 		return true, nil
 	}

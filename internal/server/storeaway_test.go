@@ -88,3 +88,30 @@ func TestARelayThatStartedAloneHeedsThePeerThatFindsIt(t *testing.T) {
 		return call("GET", seed.url+"/api/findings/drone-1", author, "").StatusCode == 503
 	})
 }
+
+func TestARelayThatTookABareShareForNewHeedsAPeerThatLaterSeesTheFolder(t *testing.T) {
+	f := newFirm(t)
+	author := f.token(keeps("drone-1", token.Span{}))
+	mounted := f.whenReady(f.start(server.Config{Store: t.TempDir(), Share: true}))
+	bare := f.whenReady(f.start(server.Config{Store: t.TempDir(), Share: true, Peers: []string{mounted.url}}))
+	list := func(at relay) response { return call("GET", at.url+"/api/findings/drone-1", author, "") }
+	eventually(t, "both take the store for new", func() bool { return list(bare).StatusCode == 200 && list(mounted).StatusCode == 200 })
+
+	finding, kind := findingForm(draftAt("2027-01-08T23:59:47Z", "A crack"), greyJPEG(8, 8))
+	f.wantAnswer("the first finding", call("POST", mounted.url+"/api/findings/drone-1", author, finding, "Content-Type", kind), 201, "A crack")
+	eventually(t, "the other takes its own for bare", func() bool { return list(bare).StatusCode == 503 })
+	mounted.Close()
+	f.wantAnswer("a finding there, once its peer has gone", call("POST", bare.url+"/api/findings/drone-1", author, finding, "Content-Type", kind), 503, "store")
+}
+
+func TestAFirstFindingIsSavedThoughAMemberHasNeverAnswered(t *testing.T) {
+	if testkit.KnownBug(t, `it gets 503`) {
+		return
+	}
+	f := newFirm(t)
+	r := f.start(server.Config{Store: t.TempDir(), Share: true, Peers: []string{"http://127.0.0.1:1"}})
+	finding, kind := findingForm(draftAt("2027-01-08T23:59:47Z", "A crack"), greyJPEG(8, 8))
+	if got := call("POST", r.url+"/api/findings/drone-1", f.token(keeps("drone-1", token.Span{})), finding, "Content-Type", kind); got.StatusCode != 201 {
+		t.Errorf("it gets %d: %s", got.StatusCode, got.body)
+	}
+}

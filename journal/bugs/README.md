@@ -15,6 +15,7 @@
 - [A token for NATS reached the log](access/a-nats-token-in-the-log.md)
 - [A new relay saved on a bare share, and made it pass for the store](access/a-new-relay-saved-on-a-bare-share.md)
 - [A token that was made after its name's revocation was revoked](access/a-new-token-was-revoked.md)
+- [A relay that once took its bare share for new never asked again](access/a-relay-never-asked-about-its-bare-share-again.md)
 - [A relay with no keys ended clients that had others to try](access/a-relay-with-no-keys-ended-clients.md)
 - [A removal that a peer ignored, and a full disk with no alert](access/a-removal-that-a-peer-ignored.md)
 - [The page lost a new token that was set during an outage](access/a-renewal-that-the-page-lost.md)
@@ -30,6 +31,7 @@
 - [A token that came before its key was never tried again](access/a-token-that-came-before-its-key.md)
 - [A token's last session was held by one of no use](access/a-tokens-last-session.md)
 - [A withdrawal and a revocation were overwritten](access/a-withdrawal-was-overwritten.md)
+- [Another cluster, or any site of the domain, signed people out](access/another-site-signed-people-out.md)
 - [Backups of most relays, beside one that had said goodbye](access/backups-and-goodbyes.md)
 - [Bug 1: an honest player with no RTX crashed the relay](access/bug-01-player-without-rtx.md)
 - [Bug 2: a feed that never knew a rate crashed the relay](access/bug-02-never-knew-a-rate.md)
@@ -100,6 +102,7 @@
 - [Sightings of postdated tokens went to relays that were leaving](access/sightings-went-to-relays-that-were-leaving.md)
 - [Sign-outs filled their list, and one that no other relay had heard looked complete](access/sign-outs-filled-their-list-and-went-unheard.md)
 - [Signing in again lost the wall](access/signing-in-again-lost-the-wall.md)
+- [Slow and restored objects were called stuck](access/slow-objects-were-called-stuck.md)
 - [A token fetched stills from 3 s before it was made](access/stills-from-before-a-token.md)
 - [The operator's page took its token to localhost](access/the-operators-page-dialled-localhost.md)
 - [The browser's player forgot a good token for one that came too soon](access/the-page-forgot-a-good-token.md)

@@ -47,7 +47,7 @@ type Report struct {
 // Folder is what a relay knows of the shared folder in a directory store. One that says nothing has never seen it.
 type Folder struct {
 	Seen   bool `json:"seen,omitempty"`
-	New    bool `json:"new,omitempty"`    // its cluster had seen none when it asked, and it has looked each second since
+	New    bool `json:"new,omitempty"`    // its cluster had seen none when it last asked, and it has looked each second since
 	Unsure bool `json:"unsure,omitempty"` // it has yet to look
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/protocol/media"
 	"github.com/steadycast/steadycast/internal/protocol/session"
 	"github.com/steadycast/steadycast/internal/relay"
@@ -59,6 +60,17 @@ func TestAViewerWhoHasMovedIsCountedOnceThoughItIsNotListed(t *testing.T) {
 		if all := Merge([]Report{old, heir}, 0); all.Total != 1 || all.Relays[0].Viewers != 1 || all.Relays[1].Viewers != 0 {
 			t.Errorf("there are %d, on %+v", all.Total, all.Relays)
 		}
+	}
+}
+
+func TestAViewerIsCountedThoughItsDrainedRelayExitsBeforeTheNextSample(t *testing.T) {
+	if testkit.KnownBug(t, `it counts 0`) {
+		return
+	}
+	heir := reportAfter("heir", "---") // which has had the viewer's seat since before its last sample
+	heir.Relay.Viewers = 1
+	if all := Merge([]Report{heir}, 10); all.Total != 1 {
+		t.Errorf("it counts %d", all.Total)
 	}
 }
 

@@ -11,3 +11,5 @@
 **Tests.** `TestTheRelaysOwnCountsHaveAViewerWhoMovesOnce` is no longer expected to fail, and its draining relay now says so when it makes its report. `TestAViewerWhoHasMovedIsCountedOnceThoughItIsNotListed`, `TestASeatThatWaitsForAnotherRelaysViewerIsNoViewer` and `TestAnUplinkInIPv6IsOfAWholeNetwork` are new. `earlier_test.go` follows the new argument.
 
 **Cost.** About 25 bytes of a report for each such player. A client that does not name its sessions, or that moves to a relay on another page of a large fleet, is still counted at both. If the old relay exits before the next has sampled its viewers, they are in no count for up to a second.
+
+**What is left.** An independent test found that for up to half a second after a drained relay exits, its viewers are in no count, until the next relay's sample. `total` had that gap before, in 3 of 10 drains, and had it in 7 of 12 after. The relays' own counts have it since they leave out waiting seats. The fix stays, since the double count lasted 3 s. `TestAViewerIsCountedThoughItsDrainedRelayExitsBeforeTheNextSample` is expected to fail.
