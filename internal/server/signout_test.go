@@ -14,6 +14,7 @@ import (
 	"github.com/steadycast/steadycast/internal/base/testkit"
 	"github.com/steadycast/steadycast/internal/cluster/denylist"
 	"github.com/steadycast/steadycast/internal/protocol/revocation"
+	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server"
 	"github.com/steadycast/steadycast/internal/server/statedir"
 )
@@ -135,7 +136,7 @@ func TestARelayThatHasNotHeardOfASignOutDoesNotSignTheNextPersonInAsTheFirst(t *
 }
 
 func TestOnlyTheRelaysOfOneClusterGiveThePagesCookieTheSameName(t *testing.T) {
-	f, staging := newFirm(t), newFirm(t)
+	f := newFirm(t)
 	config := server.Config{SignIn: f.provider().Config}
 	nameAt := func(r relay) string {
 		var client struct{ Cluster string }
@@ -145,7 +146,9 @@ func TestOnlyTheRelaysOfOneClusterGiveThePagesCookieTheSameName(t *testing.T) {
 		})
 		return client.Cluster
 	}
-	if a, b, other := nameAt(f.start(config)), nameAt(f.start(config)), nameAt(staging.start(config)); a != b || a == other {
+	a, b := nameAt(f.start(config)), nameAt(f.start(config))
+	f.secret = token.NewSecret()
+	if other := nameAt(f.start(config)); a != b || a == other {
 		t.Errorf("the names are %q and %q, and %q at another cluster", a, b, other)
 	}
 }
