@@ -26,7 +26,7 @@ type choice struct {
 	rank     int
 	noVideo  map[int]bool
 	seen     map[int]growth
-	compared map[int]int64 // each one's last segment whose pictures have been
+	compared map[int]int64 // each one's last segment whose timestamps have been
 	servedAt time.Time     // when the chosen one last brought a segment
 	lookedAt time.Time
 }

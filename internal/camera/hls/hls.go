@@ -2,7 +2,7 @@
 // It asks again for a segment that fails, follows a packager that restarts, and outlives a server that is down. It parses no video.
 //
 // playlist.go, variant.go and manifest.go read the lists, choice.go says which rendition to read, position.go which segments are new, and schedule.go when to ask for more.
-// unseen.go, content.go and leftover.go ask the server which flight a list or a file is of.
+// unseen.go asks the server which flight a list is of, and sequel.go where another rendition goes on from one that has ended.
 // fetch.go makes one request, and segment.go makes it again. journal/decisions/cameras/reading-hls-in-go.md has the reasons.
 package hls
 
@@ -33,8 +33,9 @@ type Config struct {
 	Chosen func(rank int)
 	// Accepts, if set, takes the start of a segment that is neither MPEG-TS, fragmented MP4 nor WebM, and reports whether its reader can use that.
 	Accepts func(start []byte) bool
-	// Compare, if set, reads a segment that may have no new video. Only its format, Init and Key are set.
-	Compare func(s *Segment, body io.Reader) Content
+	// After, if set, reads a segment of which only the format, Init and Key are set. If that has a picture,
+	// it returns how much later the first one's timestamp is than the newest that has been given.
+	After func(s *Segment, body io.Reader) (by time.Duration, known bool)
 }
 
 // Follower is one reader's place in a playlist.
@@ -46,7 +47,6 @@ type Follower struct {
 	resolved   time.Time
 	position   position
 	schedule   schedule
-	files      fileClock
 	lastPoll   time.Duration // took so long, up to half of mostPatience
 	answered   time.Time     // when the playlist last came
 	blind      time.Duration // the longest that it has failed for, since one was believed
@@ -237,10 +237,10 @@ func (f *Follower) place(ctx context.Context, now time.Time, list *playlist) (ad
 	} else if !doubted {
 		return f.position.follow(now, list), nil
 	}
-	sum, content, err := f.inspect(ctx, witness)
-	same := sum == was.sum || content.Given && list.ended
-	if err == nil && !same && f.position.doubtsEnd { // a server that makes each answer afresh would have its film read for ever
-		if again, _, err := f.inspect(ctx, witness); err != nil || again != sum {
+	f.fetcher.forgetKey()
+	sum, err := f.checksumOf(ctx, witness)
+	if err == nil && sum != was.sum && f.position.doubtsEnd { // a server that makes each answer afresh would have its film read for ever
+		if again, err := f.checksumOf(ctx, witness); err != nil || again != sum {
 			return nil, err
 		}
 	}
@@ -248,12 +248,25 @@ func (f *Follower) place(ctx context.Context, now time.Time, list *playlist) (ad
 	case errors.Is(err, tap.Status(http.StatusNotFound)), err == errPage: // it has just been deleted, and proves nothing
 	case err != nil:
 		return nil, err
-	case !same:
+	case sum != was.sum:
 		return f.position.restart(now, list), nil
 	default:
 		f.position.confirm(witness, was)
 	}
 	return f.position.follow(now, list), nil
+}
+
+func (f *Follower) checksumOf(ctx context.Context, e entry) (sum checksum, err error) {
+	a, err := f.fetcher.open(ctx, e.resource, f.patience())
+	if err != nil {
+		return sum, err
+	}
+	defer a.close()
+	if err := (&Segment{answer: a}).sniff(f.config.Accepts); err != nil && err != ErrFormat && err != io.EOF {
+		return sum, err
+	}
+	_, err = io.Copy(&sum, a)
+	return sum, err
 }
 
 // pollUntil returns at a time, and asks for the playlist whenever that is due before.

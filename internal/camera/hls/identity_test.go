@@ -238,6 +238,23 @@ func TestAManifestIsReadThoughItsServerDatesEveryFileEarly(t *testing.T) {
 	})
 }
 
+func TestAManifestIsReadThoughItsFilesAreDatedEarlyAndWrittenBeforeTheyAreDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ahead = 4 // segments
+		p := &publisher{packager: newPackager(), layout: layouts[byClock]}
+		p.fault = func(ctx context.Context, path string, nth int) (answer *http.Response, err error) {
+			written := time.Now()
+			if answer, err = p.answer(ctx, path, nth); !isList(path) {
+				n := testkit.Must(strconv.Atoi(path[1:])) - 1
+				answer, err, written = whole(string(video(n))), nil, p.filmed(n+1-ahead)
+			}
+			answer.Header = http.Header{"Last-Modified": {written.Add(-time.Hour).UTC().Format(http.TimeFormat)}}
+			return answer, err
+		}
+		p.follow(t, 20).want(t, 20)
+	})
+}
+
 func TestAFinishedFlightThatTakesThePlaceOfAnotherIsRead(t *testing.T) {
 	const first = 3
 	for _, second := range []int{2, first, 5} {
@@ -391,72 +408,4 @@ func TestACopyThatLagsJustAfterAJoinIsNoSecondFlightThoughNothingIsDatedOrNumber
 			t.Errorf("it gives %v", got)
 		}
 	})
-}
-
-func TestAFinishedFlightWhoseSegmentsAreRemuxedInPlaceIsNotReadAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const made = 3
-		p := newPackager()
-		nullPacket := fmt.Sprintf("\x47\x1f\xff\x10%184s", "")
-		p.fault = func(_ context.Context, path string, _ int) (*http.Response, error) {
-			if isList(path) {
-				return whole(p.list(made) + "#EXT-X-ENDLIST\n"), nil
-			}
-			return nil, nil
-		}
-		p.bytes = func(n int) []byte {
-			return append(video(n), strings.Repeat(nullPacket, min(1, p.made(0)-made))...)
-		}
-		if got := p.follow(t, 40).got; len(got) != made {
-			t.Errorf("it gives %v", got)
-		}
-	})
-}
-
-func TestALeftoverIsNotReadThoughItIsTheFirstSegmentAndItsManifestHasNoUsefulDate(t *testing.T) {
-	for rule, tc := range map[string]struct {
-		dated bool
-		early time.Duration
-	}{
-		"the manifest has no date":                  {false, 0},
-		"it was written before its start":           {true, 0},
-		"its server dates every file early as well": {true, 24 * time.Hour},
-	} {
-		t.Run(rule, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				const earlier = 100
-				p := &publisher{packager: newPackager(), layout: layouts[byClock]}
-				dated := func(at time.Time) http.Header {
-					return http.Header{"Last-Modified": {at.Add(-tc.early).UTC().Format(http.TimeFormat)}}
-				}
-				p.fault = func(ctx context.Context, path string, nth int) (*http.Response, error) {
-					if isList(path) {
-						answer, err := p.answer(ctx, path, nth)
-						if tc.dated {
-							answer.Header = dated(p.filmed(0).Add(-time.Minute))
-						}
-						return answer, err
-					}
-					n := testkit.Must(strconv.Atoi(path[1:])) - 1
-					written := p.filmed(max(n+1, 3)).Add(length / 4) // its packager is held up at first
-					if written.After(time.Now()) {
-						n, written = n+earlier, written.Add(-time.Hour)
-					}
-					answer := whole(string(video(n)))
-					answer.Header = dated(written)
-					return answer, nil
-				}
-				p.follow(t, 20).want(t, 20)
-			})
-		})
-	}
-}
-
-func TestAPlaylistsDatesAreFineOnlyIfItStatesAFraction(t *testing.T) {
-	for date, fine := range map[string]bool{"00.000Z": false, "00.150Z": true} {
-		list := testkit.Must(parse([]byte("#EXTM3U\n#EXT-X-PROGRAM-DATE-TIME:2026-01-01T00:00:"+date+"\n#EXTINF:2.1,\na.ts\n#EXTINF:2.1,\nb.ts\n"), nil))
-		if list.fineDates != fine {
-			t.Errorf("%s: fine is %v", date, list.fineDates)
-		}
-	}
 }

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -48,7 +49,7 @@ func playlistOf(text []byte, head *http.Response, rank int) (*playlist, error) {
 	}
 	now := time.Now()
 	theirs := serversTime(head.Header, now)
-	list := &playlist{ended: !m.Live, epoch: m.Epoch, target: leastTarget}
+	list := &playlist{ended: !m.Live, epoch: m.Epoch, modified: modifiedAt(head.Header), target: leastTarget}
 	for _, period := range m.Periods {
 		segments, err := ofRank(period, rank).Segments(theirs)
 		if err == nil && len(list.segments)+len(segments) > dash.MostSegments {
@@ -67,13 +68,6 @@ func playlistOf(text []byte, head *http.Response, rank int) (*playlist, error) {
 			}
 			list.segments, list.target = append(list.segments, e), max(list.target, min(s.Duration, mostTarget))
 		}
-	}
-	list.upcoming = func() resource {
-		soon, _ := ofRank(m.Periods[len(m.Periods)-1], rank).Segments(theirs.Add(time.Since(now) + list.target))
-		if len(soon) == 0 {
-			return list.segments[len(list.segments)-1].resource
-		}
-		return resourceOf(soon[len(soon)-1].Link)
 	}
 	return list, nil
 }
@@ -157,4 +151,21 @@ func (p *position) beganAgain(list *playlist) bool {
 // unforetell gives up segments that only the clock had offered, and that a manifest has since shown never to have been made.
 func (p *position) unforetell(unmade func(wanted) bool) {
 	p.wanted = slices.DeleteFunc(p.wanted, func(w wanted) bool { return !w.due.IsZero() && unmade(w) })
+}
+
+var errLeftOver = fmt.Errorf("a segment's file is from before its presentation began: %w", io.EOF)
+
+// modifiedAt returns when an answer says that its file was, or zero.
+func modifiedAt(h http.Header) time.Time {
+	modified, _ := http.ParseTime(h.Get("Last-Modified"))
+	return modified
+}
+
+// isLeftOver reports whether the answer for a segment that is due by the clock is an older file of that name, which its packager has yet to write over.
+// A server may date all its files early. So the manifest's own date must be right, or the segment before must be younger.
+func (p *position) isLeftOver(e entry, h http.Header) bool {
+	modified, began := modifiedAt(h), p.list.epoch.Truncate(time.Second)
+	foretold := e.number >= 0 && !e.due.IsZero()
+	datesTell := !p.list.modified.Before(began) || modified.Before(p.modified.Add(-time.Second))
+	return foretold && !modified.IsZero() && modified.Before(began) && datesTell
 }

@@ -117,8 +117,7 @@ type playlist struct {
 	epoch    time.Time // when a live manifest says that its presentation began
 	// fineDates says that it states some date to a fraction of a second.
 	fineDates bool
-	// upcoming returns a segment that a manifest will offer within a target duration.
-	upcoming func() resource
+	modified  time.Time // a manifest, if its server says
 }
 
 func (p *playlist) first() int64 { return p.segments[0].number }

@@ -114,7 +114,7 @@ func (s *Segment) ask() (err error) {
 	}
 	s.answered, s.Key = time.Now(), s.answer.key
 	switch {
-	case f.isLeftOver(s.ctx, e, s.answer.head.Header):
+	case f.position.isLeftOver(e, s.answer.head.Header):
 		err = errLeftOver
 	case s.given.size == 0:
 		err = s.sniff(f.config.Accepts)

@@ -33,6 +33,7 @@ type packager struct {
 	restarts []int
 	byQuery  bool // its segments have one path
 	bytes    func(n int) []byte
+	offset   time.Duration // of other renditions' timestamps from those of the one that is read
 	// fault, if set, may answer a request in its place, or return nil and nil.
 	fault func(ctx context.Context, path string, nth int) (*http.Response, error)
 	asked map[string]int
@@ -101,13 +102,13 @@ func (p *packager) follow(t *testing.T, made int) (f flight) {
 	ctx, stop := context.WithDeadline(t.Context(), p.began.Add(time.Duration(made-3)*length+length*9/10))
 	defer stop()
 	c := Config{Get: p.get, URL: testkit.Must(url.Parse("http://camera.example/live.m3u8")), Lost: func(why error) { f.lost = append(f.lost, why) }, Failed: func(error) {}}
-	c.Compare = func(_ *Segment, body io.Reader) Content {
+	c.After = func(_ *Segment, body io.Reader) (time.Duration, bool) {
 		var n int
 		data, _ := io.ReadAll(body)
 		if _, err := fmt.Sscanf(string(data[1:min(len(data), tsPacket)]), "%d", &n); err != nil || len(f.got) == 0 {
-			return Content{}
+			return 0, false
 		}
-		return Content{Given: slices.Contains(f.got, n), After: time.Duration(n-f.got[len(f.got)-1]-1)*length + time.Millisecond}
+		return time.Duration(n-f.got[len(f.got)-1]-1)*length + time.Millisecond + p.offset, true
 	}
 	text := testkit.Must(io.ReadAll(testkit.Must(p.get(ctx, c.URL, "")).Body))
 	follower := testkit.Must(Follow(ctx, c, text, c.URL))

@@ -54,7 +54,7 @@ func (s *Stream) follow(c hls.Config, text []byte, at *url.URL) (*hls.Follower, 
 // readHLS ends only with the stream, once it has brought a unit.
 func (s *Stream) readHLS(c hls.Config, text []byte, at *url.URL) error {
 	g, comparing := new(given), c
-	comparing.Compare = g.compare
+	comparing.After = g.after
 	follower, err := s.follow(comparing, text, at)
 	if err != nil {
 		return err
@@ -231,7 +231,6 @@ func (r *segments) emit(u Unit) {
 		step = u.DTS - r.dts
 	}
 	r.decrypt(&u)
-	r.given.add(u)
 	r.turn(&u)
 	r.colour(&u)
 	if r.first && !r.heldOver {
