@@ -35,7 +35,7 @@ func (s *Stream) readFLV(next pieces) error {
 			f.interrupt()
 		}
 		if err = cmp.Or(f.write(p.data), err); err != nil {
-			if tag := f.rest[min(f.trailer, len(f.rest)):]; !f.astray && len(tag) > tagHeader && tag[0] == flvVideoTag {
+			if tag := f.rest[min(f.trailer, len(f.rest)):]; !f.astray && len(tag) > tagHeader && mayHavePicture(tag[0], tagLength(tag)) {
 				f.loseLast()
 			}
 			f.endMarked()
@@ -77,7 +77,7 @@ func (f *flvFile) tags() error {
 	const sound, script = 8, 18
 	for len(f.rest) >= f.trailer+flvHeaderSize && (!f.astray || f.findTag()) {
 		tag := f.rest[f.trailer:]
-		kind, size := tag[0], tagHeader+int(binary.BigEndian.Uint32(tag)&0xffffff)
+		kind, size := tag[0], tagHeader+tagLength(tag)
 		noStream := bytes.Equal(tag[8:tagHeader], []byte{0, 0, 0})
 		plausible := noStream || kind == sound || kind == flvVideoTag || kind == script
 		if f.astray = !plausible; f.astray {
@@ -112,6 +112,14 @@ func (f *flvFile) findTag() bool {
 	f.rest, f.sought = f.rest[old:], f.sought-old
 	return false
 }
+
+// mayHavePicture takes a tag's kind and stated length.
+func mayHavePicture(kind uint8, length int) bool {
+	const endOfSequence = 5
+	return kind == flvVideoTag && length > endOfSequence
+}
+
+func tagLength(tag []byte) int { return int(binary.BigEndian.Uint32(tag) & 0xffffff) }
 
 func tagStamp(tag []byte) int64 {
 	return int64(tag[7])<<24 | int64(binary.BigEndian.Uint32(tag[3:])&0xffffff)

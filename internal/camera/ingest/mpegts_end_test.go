@@ -113,3 +113,23 @@ func TestALastPictureThatAHangUpCutsOffIsCountedAsLost(t *testing.T) {
 		t.Errorf("RTMP: got %d units, and was told %+v", units, w)
 	}
 }
+
+func TestAHangUpWithinTheEndOfASequenceLosesNoPicture(t *testing.T) {
+	t.Parallel()
+	stream, c, w, units := encoded(x264+shortFlight+" -f flv"), Config{AnyFormat: true}, new(told), 0
+	w.heed(&c)
+	s := testkit.Must(OpenPipe(t.Context(), c, io.NopCloser(bytes.NewReader(stream[:len(stream)-tagTrailer-1]))))
+	for _, err := s.Read(); err == nil; _, err = s.Read() {
+		units++
+	}
+	if units != shortFlightFrames || w.losses != nil {
+		t.Errorf("FLV: got %d units, and was told %+v", units, w)
+	}
+	s, w = bench(t), new(told)
+	w.heed(&s.config)
+	const headerOfFiveBytes = "\x06\x00\x00\x80\x00\x00\x05\x09\x01\x00\x00\x00"
+	newRTMPReader(bytes.NewReader(append(rtmpPictures(3), headerOfFiveBytes...)), func(message.Message) error { return nil }).readVideo(s.assembler())
+	if units := len(waiting(s)); units != 3 || w.losses != nil {
+		t.Errorf("RTMP: got %d units, and was told %+v", units, w)
+	}
+}

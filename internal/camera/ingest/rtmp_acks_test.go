@@ -108,3 +108,39 @@ func TestAnRTMPSenderThatKeepsToAWindowIsAcknowledgedOnlyWhileItHasNoQueue(t *te
 		})
 	}
 }
+
+// A socket that is closed with bytes unread is reset, and what it has yet to send is lost. ffmpeg reads only after every ten packets.
+func TestAnRTMPServerThatIsOnTimeKeepsItsLastPictureAsItCloses(t *testing.T) {
+	if testkit.KnownBug(t, `it ended after 19 of 20 pictures`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const pictures, readsEvery = 20, 10
+		theirs, ours := net.Pipe()
+		var unread atomic.Bool
+		r := newRTMPReader(ours, func(m message.Message) error {
+			if _, is := m.(*message.Acknowledge); is {
+				unread.Store(true)
+			}
+			return nil
+		})
+		r.acks.setWindow(firstWindow)
+		go func() {
+			defer theirs.Close()
+			for n := range pictures {
+				if time.Sleep(interval); n%readsEvery == 0 {
+					unread.Store(false)
+				}
+				picture := rtmpPictures(n + 1)[len(rtmpPictures(n)):]
+				if n == pictures-1 && unread.Load() {
+					picture = picture[:len(picture)-1]
+				}
+				theirs.Write(picture)
+			}
+		}()
+		got := 0
+		if err := r.readVideo(assembler{emit: func(Unit) { got++ }}); got != pictures {
+			t.Errorf("it ended after %d of %d pictures: %v", got, pictures, err)
+		}
+	})
+}

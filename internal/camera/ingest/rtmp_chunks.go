@@ -133,10 +133,10 @@ func (r *chunkReader) comesNext(stamp uint32) bool {
 	return true
 }
 
-// within reports whether a message of some kind has begun, and has not ended.
-func (r *chunkReader) within(kind uint8) bool {
+// withinPicture reports whether a message that may have one has begun, and has not ended.
+func (r *chunkReader) withinPicture() bool {
 	for _, s := range r.streams {
-		if s.kind == kind && len(s.body) > 0 {
+		if mayHavePicture(s.kind, s.length) && len(s.body) > 0 {
 			return true
 		}
 	}
