@@ -97,10 +97,10 @@ func (l *Line) Resumes(why error) bool {
 // Owes reports whether it has video that is recorded only if it is decoded.
 func (l *Line) Owes() bool { return l.present != nil && l.present.owes() }
 
-// Wait follows the end of its context. It returns an error if a connection that made way may have had a queue, or one that was kept had none.
+// Wait follows the end of its context. It returns an error if a connection that made way may have had a queue.
 func (l *Line) Wait() error {
 	l.changeover.waiting.Wait()
-	return cmp.Or(l.refusals.mayHaveLost(), l.refusals.keptInVain())
+	return l.refusals.mayHaveLost()
 }
 
 // hangUp ends the present connection, if there is one.

@@ -69,10 +69,6 @@ type refusals struct {
 	doubted *connection
 	last    Unit
 	lost    error
-
-	// The last connection that was kept though it may have been in the way, and its last unit then.
-	kept     *connection
-	keptLast Unit
 }
 
 // overhear takes when the silent connection last brought anything.
@@ -120,23 +116,11 @@ func (r *refusals) advice(s dialer, silent *connection, call failedCall) error {
 	if !undecided || !s.keeping() || silent.over() || silent.silence() < unservedPatience {
 		return nil
 	}
-	if silent != r.kept {
-		r.lost = cmp.Or(r.lost, r.keptInVain())
-	}
-	r.kept, r.keptLast = silent, silent.replay.Newest()
 	return errKeptForItsQueue
 }
 
 var errKeptForItsQueue = errors.New("the source is silent and new calls get no answer, so its connection is kept for ten minutes, " +
 	"in case a forwarder has a queue; if the camera serves only one client, give --source-clients 1")
-
-// keptInVain returns an error if the connection that was kept has brought no more video.
-func (r *refusals) keptInVain() error {
-	if r.kept == nil || r.kept.replay.Newest().Nth != r.keptLast.Nth {
-		return nil
-	}
-	return fmt.Errorf("the recording may lack video from %s on: %w", r.keptLast.Arrived.UTC().Format(time.RFC3339), errKeptForItsQueue)
-}
 
 func (r *refusals) doubt() error {
 	return fmt.Errorf("the recording may lack video from %s on: the source fell silent and turned other calls away, "+
