@@ -654,6 +654,7 @@
 - [A clip passed over recorded time in silence](recording/a-clip-passed-over-recorded-time.md)
 - [A cut-off clip kept its true name, and a still got another's position](recording/a-clip-under-its-name-too-soon.md)
 - [A closed reader or terminal killed `watch --save`](recording/a-closed-reader-killed-a-saved-picture.md)
+- [A hang-up within the end of a sequence passed for a lost picture](recording/a-cut-farewell-passed-for-a-lost-picture.md)
 - [A last picture that a hang-up cut off was counted nowhere](recording/a-cut-last-picture-was-counted-nowhere.md)
 - [Keys that may not list never uploaded a damaged piece](recording/a-damaged-piece-was-not-uploaded.md)
 - [RIST's buffer died with its receiver](recording/a-dead-rist-receiver.md)
@@ -669,6 +670,7 @@
 - [A hole was listed over recorded video](recording/a-hole-over-recorded-video.md)
 - [A jump within a backlog misdated earlier frames](recording/a-jump-within-a-backlog.md)
 - [A kill on a full or slow disk cost many seconds](recording/a-kill-on-a-full-or-slow-disk.md)
+- [A flight's end is recorded again from a rendition whose timestamps are offset](recording/a-lagging-rendition-with-offset-timestamps.md)
 - [A flight's last frame was lost with exit status 0](recording/a-last-frame-was-lost-with-status-0.md)
 - [A disk that was mounted late, with little room, hid the flight beneath it](recording/a-late-disk-with-little-room.md)
 - [A list of nothing did not say so](recording/a-list-of-nothing.md)
@@ -781,6 +783,7 @@
 - [The page of recordings, and keyframes that are no IDR pictures](recording/the-page-and-keyframes-that-are-no-idr.md)
 - [The page of recordings, with VP9, open GOPs and pixels that are not square](recording/the-page-of-recordings-and-odd-sources.md)
 - [The page of recordings stopped at a lost picture](recording/the-page-stopped-at-a-lost-picture.md)
+- [Three fixes of sources did more harm than their bugs](recording/three-fixes-of-sources-did-more-harm-than-their-bugs.md)
 - [Timestamps that ran fast misdated a recording](recording/timestamps-that-ran-fast.md)
 - [Two takes passed for neighbours](recording/two-takes-passed-for-neighbours.md)
 - [Two units shared a directory](recording/two-units-shared-a-directory.md)

@@ -9,3 +9,5 @@
 **Test.** `TestARunFailsIfAConnectionThatMayHaveKeptItsCameraDarkHadNoQueue`.
 
 **Cost.** A camera that is switched off for over a minute behind a forwarder also ends the run with status 1, unless it has `--source-clients many`.
+
+**Undone.** That cost [fell on plain use](three-fixes-of-sources-did-more-harm-than-their-bugs.md). The test is expected to fail.

@@ -18,3 +18,5 @@ The lagging copy has no segment that was read, so that rule cannot reach it. It 
 **Tests.** `TestAFinishedFlightWhoseSegmentsAreRemuxedInPlaceIsNotReadAgain`, `TestARenditionWithOtherNumbersIsReadThoughItOutlastsTheBestOnlyBriefly` and `TestACopyThatLagsJustAfterAJoinIsNoSecondFlightThoughNothingIsDatedOrNumbered` were expected to fail. Their packager's reader now compares. `TestASegmentIsKnownByItsPicturesInAnyContainer` holds the real one.
 
 **Cost.** One checksum of each picture, and 64 kB for each playlist. After an end, a rendition that still grows costs its newest segment each time. A restart that reuses names with no numbers, and has no dates, is dark until its list reaches a segment that was read, or the guard acts.
+
+**Partly undone.** To know a remux by its pictures [lost whole flights](three-fixes-of-sources-did-more-harm-than-their-bugs.md), so that case is open again. Only timestamps are now compared (`hls.Config.After`), and [those can mislead too](a-lagging-rendition-with-offset-timestamps.md).

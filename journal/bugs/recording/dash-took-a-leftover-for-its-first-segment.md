@@ -11,3 +11,5 @@
 **Cost.** A server whose dates are early is joined up to one segment later. One that presents finished files as live by the clock, with their old dates, is not read, whatever its manifest's date. The log says why.
 
 **What is left.** If the segments have no `Last-Modified` either, nothing tells a leftover from such a server's file, and it is read: `TestALeftoverIsNotReadThoughItsServerDatesNoFile`.
+
+**Undone.** The fix [lost whole flights](three-fixes-of-sources-did-more-harm-than-their-bugs.md). This bug is open again, and its test is expected to fail.
