@@ -209,6 +209,50 @@ That is coincidence in time, on hosts where it is common, and not proof. During 
 
 **What stands in the way** of the targets here is hosts that withhold cores. A relay can leave such a host, but only after 2 s, and a machine of clients cannot. At 159 relays it is [still a collapse](../../bugs/cluster/a-collapse-at-159-relays.md#it-collapsed-again).
 
+## The fifth table: 159 relays that hold together
+
+The target at `f118e46d`, on hosts that took 19%. [Sixty thousand viewers](sixty-thousand-viewers.md) has the rig, the run with no fault, and what stands in the way. The limits are as before.
+The events of 12 machines of clients were cut short to fit, which leaves out 2% of the viewers.
+
+| Phase | Limit | Typical client | Slowest 1% | Half of the relays | 90% | The last | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 10,000 cameras connect | 0.20 | 0.41 | 1.4 | 1.4 | 1.6 | 1.8 | 95 of the slowest 96 were on two machines of clients |
+| A join, to the first frame | 0.32 | 0.80 | 31 | 34 | 85 | never | Most were on a few relays of `us`, whose tunnels were full. 117 never had one |
+| The same, to a layer above the base | 0.6 | 2.3 | never | never | never | never | A tenth never climbed. Not traced one by one |
+| The same, to a standby | 0.5 | 2.1 | 13 | 9.6 | 35 | never | The same relays |
+| The zone's loss: picture back | 0.43 | 0.76 | 8.0 | 6.1 | 17 | never | Half of the slowest 1% were on two survivors. Only viewers who had a picture count |
+| Layer back | 0.43 | 0.76 | 9.4 | 7.1 | 58 | never | Likewise |
+| Standby back | 0.63 | 3.5 | 11 | 10 | 18 | 28 | A third of the slowest 1% were on those two |
+| The zone's return: ready | 0.4 | | | 5 | 5 | | Two relays' samples ended at their restart |
+| Half of its viewers back | 1 | | | 19 | over 45 | over 45 | The zone had 55% after 20 s, and 76% after 44 s |
+
+| A survivor's eight cores | Computing | In the kernel | The tunnel | Taken by the host | Disk | Idle | Threads waiting for a core | Loops held |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Cameras connect | 5% | 3% | 3% | 15% | 0.1% | 68% | 0.2 | 0.1% |
+| Joining | 9% | 5% | 6% | 18% | 0 | 53% | 0.4 | 0.2% |
+| The peak | 10% | 6% | 8% | 15% | 0 | 52% | 0.4 | 0.4% |
+| The loss | 16% | 8% | 9% | 17% | 0.1% | 42% | 1.3 | 0.6% |
+| Standbys are dialled | 17% | 9% | 10% | 18% | 0.1% | 37% | 1.5 | 0.7% |
+| The return | 15% | 8% | 9% | 20% | 0.1% | 40% | 1.2 | 0.8% |
+
+The rest is the kernel's work on packets outside those processes. Over all relays, loops were held for 0.9 to 1.3% of the time once all had joined. The relays no longer wait for themselves. The tail is slower machines, and tunnels at their limit.
+
+The brief's 60 relays, at the same commit, on hosts that took 17%:
+
+| Phase | Limit | Typical client | Slowest 1% | Half of the relays | 90% | The last | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 3,000 cameras connect | 0.20 | 0.27 | 0.83 | 0.7 | 0.9 | 0.9 | All of the slowest 1% were on one machine of clients |
+| A join, to the first frame | 0.32 | 0.67 | 1.5 | 2.1 | 3.6 | 5.5 | Half of them were on that machine |
+| The same, to the right layer, of all viewers | 0.6 | 0.70 | 3.1 | 11 | never | never | |
+| The same, of those who can have more than the base | 0.6 | 1.7 | never | 11 | never | never | 30 of 1,620 never climbed. The slowest 1% were all on two machines of clients |
+| The same, to a standby | 0.5 | 1.8 | 3.1 | 3.4 | 6.2 | 11 | Over half on three machines of clients |
+| The zone's loss: picture back | 0.43 | 0.56 | 3.2 | 2.8 | 4.5 | 4.6 | 63 of the slowest 65 were on two machines of clients |
+| Standby back | 0.63 | 2.9 | 6.2 | 5.8 | 6.3 | 12 | Nine tenths of the slowest 1% were on two relays. Those who lose only a standby take about 2 s to notice |
+| Half of its viewers back | 1 | | | 32 | over 45 | over 45 | Moves began after 22 s. The zone had 60% after 35 s, and 75% after 44 s |
+
+The fourth table's joins to the right layer were, to judge by their typical time, of those who can have more than the base.
+A survivor was 60% idle at the peak and 45% during the loss. It took 0.9 and 1.6 cores, and its loops were held for 0.1 to 0.2% of the time.
+
 ## Stale packets and second feeds
 
 They are the test network's, but for eleven frames.
