@@ -31,6 +31,7 @@ type waiting struct {
 	asked    map[*feed.Surety]units.Instant
 	since    units.Instant // zero if nothing is in a hurry
 	last     units.Instant
+	seenAt   units.Instant // when the loop first ran with one wanted; since may be as old as its last turn
 	keptAt   units.Instant // when a Control last came late, though the loop may have run meanwhile
 }
 
@@ -168,7 +169,7 @@ func (r *Relay) nudgeFirst(errand bool) {
 // catchUp does what has waited.
 func (r *Relay) catchUp(now units.Instant) {
 	w := &r.waiting
-	if due := r.ControlDue(); due != units.Never && now.Sub(due) >= stall {
+	if w.seenAt != 0 && now.Sub(max(w.seenAt, r.ControlDue())) >= stall {
 		w.keptAt = now
 	}
 	now, caughtUp := w.run(now, &r.grip, r.closeCondemned)
@@ -180,7 +181,7 @@ func (r *Relay) catchUp(now units.Instant) {
 		r.machineDue, r.machineRan, r.nudged = r.advanceMachine(now), now, false
 	}
 	if caughtUp {
-		w.since, w.last = 0, now
+		w.since, w.seenAt, w.last = 0, 0, now
 	}
 	if len(w.calls)+len(r.condemned) > 0 {
 		r.wantControl()

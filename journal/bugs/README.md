@@ -305,6 +305,7 @@
 - [A cascade of lossy relays](cluster/a-cascade-of-lossy-relays.md)
 - [A relay that had not found its cluster spoke for it](cluster/a-cluster-of-one.md)
 - [A collapse at 159 relays](cluster/a-collapse-at-159-relays.md)
+- [A Control after a rest passed for late](cluster/a-control-after-a-rest-passed-for-late.md)
 - [A dead camera was listed again](cluster/a-dead-camera-was-listed-again.md)
 - [Without NATS, a dead relay's cameras stayed listed](cluster/a-dead-relays-cameras-without-nats.md)
 - [A drain dropped a stock encoder's camera from complete lists](cluster/a-drain-dropped-a-stock-camera-from-lists.md)

@@ -75,7 +75,7 @@ These are from six instants of the 159 relays' run with the kill, between 50 and
 3. **A relay does not see a queue outside itself.** It is neither late nor losing packets, so it stays in service, and `--egress` counts bytes. Such relays stayed mostly dark for 90 s.
 4. **The machines of clients.** 256 VMs of eight cores are the most that can be had, and the relays need 159. Four to six of the other 97 lose half of their cores at any time.
 
-Between 65,000 and a million packets of a run arrived over 400 ms old, and two relays' packets sometimes overlapped. With no tap, these runs cannot say whether they left so. `keyframe_budget` broke in all but the 60 relays' run with no fault, and was not traced.
+Between 65,000 and a million packets of a run arrived over 400 ms old, and two relays' packets sometimes overlapped. With no tap, these runs cannot say whether they left so. `keyframe_budget` broke in both runs with a kill, and in neither without. That was not traced.
 Every frame was decodable. One frame of 151 million was noted as shown at 404 ms, and no other over 400. The drill reads the clock once to judge a frame and again to note it, so a stall between the two may be the cause.
 
 ## The rig of one lost relay, beside `e0295162`

@@ -217,9 +217,9 @@ The events of 12 machines of clients were cut short to fit, which leaves out 2% 
 | Phase | Limit | Typical client | Slowest 1% | Half of the relays | 90% | The last | Why the last were last |
 |---|--:|--:|--:|--:|--:|--:|---|
 | 10,000 cameras connect | 0.20 | 0.41 | 1.4 | 1.4 | 1.6 | 1.8 | 95 of the slowest 96 were on two machines of clients |
-| A join, to the first frame | 0.32 | 0.80 | 31 | 34 | 85 | never | Most were on a few relays of `us`, whose tunnels were full. 117 never had one |
+| A join, to the first frame | 0.32 | 0.80 | 31 | 34 | 85 | never | Two thirds of the slowest 1% were in `us`, whose tunnels were full. 117 never had one |
 | The same, to a layer above the base | 0.6 | 2.3 | never | never | never | never | A tenth never climbed. Not traced one by one |
-| The same, to a standby | 0.5 | 2.1 | 13 | 9.6 | 35 | never | The same relays |
+| The same, to a standby | 0.5 | 2.1 | 13 | 9.6 | 35 | never | Nine tenths were in `us` |
 | The zone's loss: picture back | 0.43 | 0.76 | 8.0 | 6.1 | 17 | never | Half of the slowest 1% were on two survivors. Only viewers who had a picture count |
 | Layer back | 0.43 | 0.76 | 9.4 | 7.1 | 58 | never | Likewise |
 | Standby back | 0.63 | 3.5 | 11 | 10 | 18 | 28 | A third of the slowest 1% were on those two |
