@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,7 @@ type newStore struct {
 	folder *mounted.Disk
 	isNew  atomic.Bool // no peer has said otherwise since all answered, so a silent one need not be waited for
 	asking singleflight.Group
-	stands time.Time // until when the last word that it is new is not asked for again; under asking
+	spared sync.Map // until when each peer that hung is not asked again, by its address
 }
 
 func (s *Server) sharesADirectory() bool { return s.config.Share && s.recordings.disk != nil }
@@ -81,21 +82,24 @@ func (n *newStore) confirm() error {
 	}
 }
 
-// ask is askPeers, shared by the callers of one moment. A yes that had to wait for a peer which hangs
-// stands for a few seconds, so that the peer does not hold up each of a request's calls.
+// ask is askPeers, shared by the callers of one moment.
 func (n *newStore) ask() (final bool, _ error) {
-	result, err, _ := n.asking.Do("", func() (any, error) {
-		began := time.Now()
-		if began.Before(n.stands) {
-			return true, nil
-		}
-		final, err := n.askPeers()
-		if took := time.Since(began); err == nil && took >= peerPatience {
-			n.stands = began.Add(5 * took)
-		}
-		return final, err
-	})
+	result, err, _ := n.asking.Do("", func() (any, error) { return n.askPeers() })
 	return result.(bool), err
+}
+
+// wordOf asks one peer. While the store passes for new, one that hangs is left out for a few seconds, or it would hold up each of a request's calls.
+func (n *newStore) wordOf(peer session.Address) (_ overview.Folder, answered bool) {
+	began := time.Now()
+	if until, hung := n.spared.Load(peer); hung && n.isNew.Load() && began.Before(until.(time.Time)) {
+		return overview.Folder{}, false
+	}
+	var report overview.Report
+	no := n.askPeer(n.life, peer, "/peer/report", url.Values{"limit": {"0"}, "only": {"viewers"}}, &report)
+	if took := time.Since(began); took >= peerPatience {
+		n.spared.Store(peer, began.Add(5*took))
+	}
+	return report.Folder, no == nil
 }
 
 // askPeers takes the store for new if no peer has seen the folder, and either some relay has found that out before or all have answered.
@@ -109,9 +113,8 @@ func (n *newStore) askPeers() (final bool, _ error) {
 	}
 	words, silent := make([]overview.Folder, len(members.All)), make([]bool, len(members.All))
 	eachAtOnce(members.All, func(i int, peer session.Address) {
-		var report overview.Report
-		no := n.askPeer(n.life, peer, "/peer/report", url.Values{"limit": {"0"}, "only": {"viewers"}}, &report)
-		words[i], silent[i] = report.Folder, report.Folder.Unsure || no != nil && !slices.Contains(members.Retired, peer)
+		word, answered := n.wordOf(peer)
+		words[i], silent[i] = word, word.Unsure || !answered && !slices.Contains(members.Retired, peer)
 	})
 	if i := slices.IndexFunc(words, func(w overview.Folder) bool { return w.Seen }); i >= 0 {
 		n.isNew.Store(false)

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -114,4 +115,22 @@ func TestAFirstFindingIsSavedThoughAMemberHasNeverAnswered(t *testing.T) {
 	if got := call("POST", r.url+"/api/findings/drone-1", f.token(keeps("drone-1", token.Span{})), finding, "Content-Type", kind); got.StatusCode != 201 {
 		t.Errorf("it gets %d: %s", got.StatusCode, got.body)
 	}
+}
+
+func TestAPeerThatHangsKeepsNoOtherFromSayingThatTheShareIsBare(t *testing.T) {
+	f := newFirm(t)
+	author := f.token(keeps("drone-1", token.Span{}))
+	hangs, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer hangs.Close()
+	mounted := f.whenReady(f.start(server.Config{Store: t.TempDir(), Share: true}))
+	bare := f.start(server.Config{Store: t.TempDir(), Share: true, Peers: []string{mounted.url, "http://" + hangs.Addr().String()}})
+	list := func(at relay) response { return call("GET", at.url+"/api/findings/drone-1", author, "") }
+	eventually(t, "both take the store for new", func() bool { return list(mounted).StatusCode == 200 && list(bare).StatusCode == 200 })
+
+	finding, kind := findingForm(draftAt("2027-01-08T23:59:47Z", "A crack"), greyJPEG(8, 8))
+	f.wantAnswer("the first finding", call("POST", mounted.url+"/api/findings/drone-1", author, finding, "Content-Type", kind), 201, "A crack")
+	f.wantAnswer("one on the bare share", call("POST", bare.url+"/api/findings/drone-1", author, finding, "Content-Type", kind), 503, "store")
 }
