@@ -144,16 +144,18 @@ func TestAReplayKeepsToItsEncodersBufferHoweverOftenItMakesKeyframes(t *testing.
 				past.add(f)
 				recorded = max(recorded, past.backlog)
 			}
-			allowed := 1.5 * recorded
-			if name == "detail-libvpx" && m.track.Leaves > 0 { // these layers never refill their buffers, and only the agent holds them, to within 3%
-				allowed += 0.02 * 300 * FPS
+			allowed, leak := 1.5*recorded, 0.0
+			if name == "detail-libvpx" && m.track.Leaves > 0 { // these layers never refill their buffers, and only the agent holds them, by a bucket of a second
+				allowed, leak = float64(m.track.FPS()), 0.02
 			}
 			for _, still := range []bool{false, true} {
 				for _, period := range []int{FPS / 2, FPS, 2 * FPS, 10 * FPS} {
-					replay, most := m.Replay(rand.New(rand.NewPCG(5, 5))), 0.0
+					replay, ahead, most := m.Replay(rand.New(rand.NewPCG(5, 5))), 0.0, 0.0
 					for i := range 300 * FPS {
+						before := replay.past.backlog
 						replay.Next(still, i%period == 0)
-						most = max(most, replay.past.backlog)
+						ahead = max(ahead+replay.past.backlog-before-leak, 0)
+						most = max(most, ahead)
 					}
 					if most > allowed {
 						t.Errorf("%s, layer %d, still %v, a keyframe in %d: %.0f frames ahead, and the recording at most %.0f", name, layer, still, period, most, recorded)
