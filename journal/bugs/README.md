@@ -8,6 +8,7 @@
 - [A guest's download ended with the live span](access/a-download-ended-with-the-live-span.md)
 - [A file that had been in the way passed for a disk that had gone](access/a-file-in-the-way-passed-for-a-disk-that-had-gone.md)
 - [An object that hung, a race for the last links, and a late upload](access/a-hanging-object-a-race-for-links-and-a-late-upload.md)
+- [A hanging peer kept the others unasked](access/a-hanging-peer-kept-the-others-unasked.md)
 - [A key file that hung stopped sessions from expiring](access/a-key-file-that-hangs.md)
 - [A revocation never reached a relay in a container](access/a-key-file-that-was-mounted-alone.md)
 - [A relay that knew no other said that no pilot was there](access/a-lone-relay-denied-the-pilot.md)

@@ -50,3 +50,10 @@ In the runs with a star, the viewer on 1,600 kbps never left the base layer, and
 - The picture is coarser for about half a second after each keyframe of a lower layer, where it was for one frame.
 - A hover still makes outsize frames. The buffer fills there, and a keyframe of `forest` took 317. The frame after it fell from 400 or 500 to about 250, in a trial with nearly these shares. The start of a movement is as it was.
 - Two viewers at one address are probed together for their first 25 s. On a busy host that froze the one on 400 kbps five times in one run, and it was not traced.
+
+## Costs that an independent test found
+
+These are single runs of the real agent on a clip of 640x360, beside `cb79b052`.
+
+- H.264 from a source of 5 to 15 pictures a second uses 8 to 13% less of its rate, and loses 0.2 to 4 dB. Its keyframes lose up to 5.5 dB, since their smaller bound is also x264's whole buffer. At 10 a second, gaps of over 200 ms on a tight link fall from 16 to 1, by the frames' sizes.
+- With 50 keyframes in 31 s, as when viewers keep joining, VP8's eased layer loses 1.2 to 2.4 dB.

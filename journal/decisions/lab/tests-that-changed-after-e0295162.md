@@ -1,6 +1,6 @@
 # The tests that changed after e0295162, and who checked them
 
-Each was checked by a model that had not made the change, in an independent test of the fixes or in a separate review. It judged by reading, unless a row says otherwise. No test was deleted, no seed changed, and no allowance grew.
+Each was checked by a model that had not made the change, in an independent test of the fixes or in a separate review. It judged by reading, unless a row says otherwise. No seed changed. No test of an earlier release was deleted, and the one allowance that was added is in the second table.
 
 | Test | The change, and why | Checked by | Verdict |
 |---|---|---|---|
@@ -18,3 +18,19 @@ Each was checked by a model that had not made the change, in an independent test
 | The history's tests, `thrift.test.js`, `lab/peak`, and the row of `world-small` that left `known-misses.md` | Additions, moved code, and an allowance of 40 that is now 0 | The review | As strict, or stricter. The row went on one run |
 | `lab/sim/ask.go`, and the order of `make test` | They follow the product, and [run in turn](nothing-beside-the-real-clock.md) | The test of the cluster's fixes | As strict |
 | `TestANoteThatIsTypedBeforeItsFrameIsReadyIsKept`, which is new | [Its last key is sent as a keyboard sends it](../../bugs/clients/a-test-typed-its-own-shortcut.md) | A second review | As strict |
+
+## After `cb79b052`
+
+| Test | The change, and why | Checked by | Verdict |
+|---|---|---|---|
+| `TestAReplayKeepsToItsEncodersBufferHoweverOftenItMakesKeyframes` | A new recording's two eased layers failed it, and were allowed 180 frames more. They may now be a second ahead of a rate 2% over their own, which is within the agent's rule | The test of the encoder's changes | **Looser for those two layers,** and the same for all others. Nobody has read the tightening |
+| `TestAClockThatIsSetBackBetweenKeyframesDatesTheFramesUntilTheNext`, a marked one | Replaced by `TestNoTimeIsCalledProvedThatAClockGaveBeforeItWasSetBack`. It wanted a take that no clip could decode | The test of the cameras' fixes | **Asks less:** the times are called estimated, and not corrected |
+| `TestAShortPauseThatEndsOnAWholeSecondIsNotTakenForRounding` | No longer marked. Its playlist now states fractions | The same | **Narrower,** and the rest of the bug has no test |
+| `TestALastPictureWithNoEndMarkIsReadIfItIsWhole`, `TestAnEndWithNoPictureOrByOurOwnStopIsNoLoss` | A picture that is cut off is now a loss | The same | As strict |
+| `TestACopyThatLagsJustAfterAJoin…`, `TestARenditionWithOtherNumbers…`, `TestAWholeLastPictureOfMPEG2…`, `TestColoursThatOnlyAPlaylistsMP4…`, `TestDamageThatOnlyADecoderCanFind…`, `TestALastPictureThatAHangUpCutsOff…`, `TestAPlaylistOfAnyContainer…`, `TestAnRTMPSenderThatAsks…`, and the reader of `hls/server_test.go` | No longer marked. The last now runs in virtual time | The same | As strict, or stricter |
+| `TestANewRelayDoesNotMakeABareSharePassForTheStore`, `TestASignOutOutlastsThousandsOfLaterOnes`, `TestASignOutEndsBothSignIns…`, `TestAStillOfACameraThatWasLeft…`, `TestAGroupWhoseNameLooksLikeANumber…`, `TestRequestsAtOnceDoNotPassTheLimitOfLinks`, `TestAStoreThatListsByTheTimeOfWritingIsFoundOut`, `TestTheRelaysOwnCountsHaveAViewerWhoMovesOnce`, and the overview's helpers | No longer marked | The test of the fixes to access | As strict, or stricter |
+| `TestAnObjectWhoseReadingHangsHidesNoOther`, `TestAFinishedFlightWhoseSegmentsAreRemuxedInPlace…`, `TestALeftoverIsNotReadThoughItIsTheFirstSegment…`, `TestARunFailsIfAConnectionThatMayHaveKeptItsCameraDark…` | Marked, since their fixes were undone. `TestOnlyAnObjectThatAloneNeverComesIsSaidToHang` and `TestASegmentIsKnownByItsPicturesInAnyContainer` went with that code | The test of the last fixes | Their bodies are the same |
+| `TestARelayThatNeverCatchesUpStillBeats`, `TestALoopThatSeldomHasControl…`, `TestAfterAnInfluxLayersWait…`, `TestALoopThatIsStuckHoldsUpControl…`, the transport's harness, `restart` of `awaited_test.go`, and both tests of `placement/refuge_test.go` | New arguments and names | The test of the encoder's changes | The same limits |
+| `TestInALargeFleetACameraLooksAtAllRelaysSeldom…` | It reads a counter of looks | The same | The same limits, but it trusts the product's own count |
+| `TestWhenEachOfManyClientsDialsItsNextStandby`, `TestAKindAlwaysGivesTheSameCases`, `TestARecordingSurvivesItsText`; `BenchmarkSaveWithNoNews` | More cases. The benchmark is replaced | The same | Stricter |
+| The simulator's loops | They hold only what shared work names | The same | No kinder than before. Waiting for a stalled loop still costs nothing there |

@@ -45,6 +45,7 @@ That changes the packets of `world-small`. On its own seed, in one run each:
 | After | 1.37, 2.35, 3.47 s | 95.3% | 4 | 9 | 5, 23 | **1** |
 
 The break of `steady` is a WebSocket behind a policer of 1.4 Mbps, which changed layer a fifth time 11 s after its region was lost. It was not traced, and is not among the scenario's known misses, so that run fails them.
+At `c6df9b05`, after other changes had redrawn its luck, `steady` held, and the rest broke 3, 5 and 8 times, within their allowances. That does not mend the cause.
 
 ## On the rig
 
@@ -92,3 +93,50 @@ In [the one run of `harrowgate-world`](../cluster/the-world-in-virtual-time.md),
 | A tenth of the viewers and seats of two regions, Zipf 1.2, seeds 1 and 2 | 3,000 | 2.23, 1.96 s | 5.61, 2.02 s | 0 |
 
 The 5.61 s is one viewer outside the crowd, and the same at `cb79b052`. It was not traced. The plan may have mended the crowd, or the fault may need full layers or the full size. Only `make test-fleet` can tell.
+
+## Quiet pulls
+
+With 60,000 viewers on 159 relays, what was left of the darkness was on relays at their network's limit of packets. Each had 240 to 310 pulls with no video, and served as many.
+There are three kinds: for a viewer's standby, to a far camera's next relay, and from that one to the camera's own. By the code, each sends this in a second, and a STUN check every 2.5 s. It sends no reports.
+
+| | up | down |
+|---|---|---|
+| Before | 10 Needs, 2 Pings, up to 2 Wants | 10 Supplies, 2 Pongs, 1 Ladder |
+| Quiet | 1 Need, and the same | 1 Supply, and the same |
+
+A relay with 64 such pulls asks for quiet in their Needs, and the Supplies agree. An older relay neither asks nor agrees. Smaller clusters send what they did.
+
+Four real relays in two regions, on loopback, had 300 thin cameras, 240 far viewers and 495 ready pulls. Each row is one run, counted over 10 s. No promise broke.
+
+| | packets sent a second, by all |
+|---|--:|
+| Before | 47,900 |
+| **Quiet** | **40,700** |
+| The cameras' region at `e0295162` | 48,800 |
+| The viewers' region at `e0295162` | 47,200 |
+
+That is 15 fewer for each pull, both ways together, where the table above would give 18. The difference was not traced.
+
+The hard part was to find a dead relay as soon as before. These are the slowest failovers when a camera's relay is killed, in virtual time, with 450 far viewers.
+
+| | seed 1 | 2 | 3 |
+|---|--:|--:|--:|
+| Before | 836 ms | 800 | 834 |
+| Only standbys' pulls are quiet, and the camera's new claim ends that. Viewers fled to standbys that did not know that they were dry | 1,070 | | |
+| All kinds are quiet, but one pull from each relay stays loud and vouches for the rest | 854 | 859 | 860 |
+| **And its word counts as 50 ms old,** as a pull's own last Supply is on average | 819 | 815 | 814 |
+
+When the viewers' relay was killed the slowest took 528 ms, before and after.
+
+**What it costs.** A relay that is pulled from takes a second longer to find a quiet puller dead. So does a puller whose one session fails while its relay lives.
+Nothing is saved on a pull that is the only one from its relay. Pings, Wants and Ladders are now most of what is left.
+
+**It is not in the product,** and [its diff](reviews-on-change-quiet-pulls.diff) is kept. A quarter of the target ran for 84 s on the same 62 VMs, once with it and once without, and a zone was killed:
+
+| | Hosts took | A `us` relay's packets a second at 30 s: out, in | No picture | Failovers: p50, p99 | Bystanders who froze |
+|---|--:|---|--:|---|--:|
+| Without | 6.6% | 50,300; 35,900 | 3.3% | 0.52, 1.0 s | 16% |
+| With | 8.2% | 51,300; 33,900 | 3.4% | 0.53, 14 s | 24% |
+
+Later samples differed by up to a fifth, but so did the video that was flowing. So it showed no gain there, and the slow failovers, which may be the hosts', were not traced.
+The simulations above had six relays, each with a hundred pulls or so from each supplier, and no relay that was late or short of packets.

@@ -71,7 +71,7 @@ These are from six instants of the 159 relays' run with the kill, between 50 and
 1. **The test network's limit of packets, in `us`.** Its cameras are watched from both other regions, so its relays carry 350 to 580 pulls each, and serve about as many.
    A VM's tunnel never takes more than one core. Among relays whose hosts took under 15%, 40% of the viewers had no video where it had that whole core, and 9% where it took 0.8 or less.
    One such relay lost 1% to its host, was 9 ms behind and a third idle, and had 343 of 491 viewers dark, at 51,000 packets out and 46,000 in a second. We infer that packets wait in the tunnel; their delay there was not measured.
-2. **Pulls that carry no video.** They were over half of a relay's pulls there. By a regression over the quarter's relays, each takes 12 to 28 packets a second each way, which is a quarter to a third of all.
+2. **Pulls that carry no video.** They were over half of a relay's pulls there. By a regression over the quarter's relays, each takes 12 to 28 packets a second each way, which may be a quarter of all. By the code it is about 13. [Making them quiet](reviews-on-change.md#quiet-pulls) saved 15% of the packets on one machine, and showed no gain on 62.
 3. **A relay does not see a queue outside itself.** It is neither late nor losing packets, so it stays in service, and `--egress` counts bytes. Such relays stayed mostly dark for 90 s.
 4. **The machines of clients.** 256 VMs of eight cores are the most that can be had, and the relays need 159. Four to six of the other 97 lose half of their cores at any time.
 
