@@ -289,6 +289,7 @@
 - [Firefox with no default route was dark](clients/firefox-with-no-route-was-dark.md)
 - [The Go client knew only five relays](clients/five-relays.md)
 - [Late frames went to a relay with no delayed viewer](clients/late-frames-while-a-relay-searches.md)
+- [Requests at once lost every try for a proved connection](clients/requests-at-once-lost-every-try-for-a-proved-connection.md)
 - [A path that loses every large packet (partly fixed)](clients/small-mtu.md)
 - [Stills of a camera that was left stopped the new picture](clients/stills-of-a-camera-that-was-left-stopped-the-picture.md)
 - [A page that has stopped](clients/stopped-pages.md)

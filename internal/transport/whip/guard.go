@@ -34,6 +34,7 @@ type guard struct {
 	// Otherwise next keeps its dials to itself, and these are the connections on which it has lately carried a good answer.
 	mu     sync.Mutex
 	proved map[provedConn]time.Time
+	reuses map[session.Address]int // how many requests have gone into one of those
 }
 
 type provedConn struct {
@@ -43,7 +44,7 @@ type provedConn struct {
 
 // Guard returns next, but that it gives credentials only to relays that t accepts. A nil next means the ordinary network.
 func (t *Trust) Guard(next http.RoundTripper) http.RoundTripper {
-	g := &guard{Trust: t, next: next, proved: map[provedConn]time.Time{}}
+	g := &guard{Trust: t, next: next, proved: map[provedConn]time.Time{}, reuses: map[session.Address]int{}}
 	switch next := next.(type) {
 	case nil:
 		if !t.ofRelay {
@@ -199,9 +200,11 @@ func (g *guard) challengeByNext(r *http.Request, address session.Address) (conn 
 
 // onProvedConn challenges, and then makes the request. If next chooses a connection for it that has
 // not proved itself, as when another request has just taken that one, it is closed before anything is written.
+// It gives up only after several tries in which no other request got such a connection either.
 func (g *guard) onProvedConn(r *http.Request, address session.Address) (*http.Response, error) {
 	const tries = 8
-	for range tries {
+	for failed := 0; failed < tries; failed++ {
+		reuses := g.reusesAt(address)
 		conn, err := g.challengeByNext(r, address)
 		if err != nil {
 			return nil, err
@@ -209,7 +212,7 @@ func (g *guard) onProvedConn(r *http.Request, address session.Address) (*http.Re
 		g.noteProved(provedConn{conn, address}, time.Now())
 		var closed bool
 		try := r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-			if closed = !g.isProved(provedConn{got.Conn, address}); closed {
+			if closed = !g.reuse(provedConn{got.Conn, address}); closed {
 				got.Conn.Close()
 			}
 		}}))
@@ -220,6 +223,9 @@ func (g *guard) onProvedConn(r *http.Request, address session.Address) (*http.Re
 		}
 		if response, err := g.next.RoundTrip(try); err == nil || !closed {
 			return response, err
+		}
+		if g.reusesAt(address) != reuses {
+			failed--
 		}
 	}
 	return nil, errNotKept
@@ -232,11 +238,21 @@ func (g *guard) noteProved(c provedConn, now time.Time) {
 	g.proved[c] = now
 }
 
-func (g *guard) isProved(c provedConn) bool {
+// reuse reports whether a connection that a request has got is proved.
+func (g *guard) reuse(c provedConn) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	_, ok := g.proved[c]
+	if ok {
+		g.reuses[c.address]++
+	}
 	return ok
+}
+
+func (g *guard) reusesAt(address session.Address) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.reuses[address]
 }
 
 // IsRelays reports whether an answer is a relay's, and not a page of something on the way. It is no proof.

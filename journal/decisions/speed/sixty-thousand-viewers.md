@@ -82,3 +82,12 @@ Every frame was decodable. One frame of 151 million was noted as shown at 404 ms
 
 `make test-peak` at half load, on a quiet host, in turn, four at a time: eight kills and eight pauses of each, with the same seeds. `e0295162` passed 11 of the 14 that were judged, and `8017e7c1` 11 of 15.
 Three of the latter's failures were in the one round whose load came out at 52 to 53%, where 6 to 45 viewers were a layer low after 10 s. No round of `e0295162` was loaded over 47%. The rig's relays have one core, so they have no other loop to wait for.
+
+## Viewers for each core, beside `e0295162`
+
+One core behind a veth, by [the usual method](../../../docs/performance.md#viewers-for-each-core), in turn on a quiet host. No promise broke. `12c7ac3` was not run.
+
+| | `--mix field` | `--mix top` | `--mix field --detail` |
+|---|---|---|---|
+| `e0295162` | 956, 920, 1,104 | 585, 575, 657 | 882, 864, 1,011 |
+| `30a666ab` | 1,069, 1,035, 1,141 | 686, 661, 735 | 978, 984, 1,057 |
