@@ -23,6 +23,7 @@ import (
 
 	"github.com/steadycast/steadycast/internal/archive"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/cameratest"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/internal/server/findings"
 	"github.com/steadycast/steadycast/lab/testcard"
@@ -30,7 +31,7 @@ import (
 
 // flyRecorded has a pilot stream a numbered film by RTMP as drone, which is recorded into the store and has a position.
 func (w *workplace) flyRecorded() {
-	posts := "http://" + freePort(w.t)
+	posts := "http://" + cameratest.FreeAddress()
 	w.relays[0].startAgent(w.relays[2].url, numberedFilm(w.t, "1280x720"), "--name=drone", "--codec=h264", "--record="+w.flight.dir, "--telemetry="+posts)
 	go func() {
 		for ctx := w.t.Context(); ctx.Err() == nil; time.Sleep(300 * time.Millisecond) {

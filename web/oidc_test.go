@@ -23,6 +23,7 @@ import (
 
 	"github.com/steadycast/steadycast/client"
 	"github.com/steadycast/steadycast/internal/base/testkit"
+	"github.com/steadycast/steadycast/internal/camera/cameratest"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/lab/browser"
 	"github.com/steadycast/steadycast/lab/footage"
@@ -60,7 +61,7 @@ func startWorkplace(t *testing.T, life time.Duration, flags ...string) *workplac
 	w.url = "http://" + balancer.Listener.Addr().String()
 	origins := []string{w.url}
 	for range 3 {
-		origins = append(origins, "http://"+freeTCPAddress(t))
+		origins = append(origins, "http://"+cameratest.FreeAddress())
 	}
 	w.issuer = startProvider(t, life, origins)
 	groups, signer := filepath.Join(t.TempDir(), "groups.yaml"), token.NewSigner()
@@ -80,12 +81,6 @@ func startWorkplace(t *testing.T, life time.Duration, flags ...string) *workplac
 	must(t, err)
 	t.Cleanup(func() { publisher.Close() })
 	return w
-}
-
-func freeTCPAddress(t *testing.T) string {
-	server := httptest.NewUnstartedServer(nil)
-	must(t, server.Listener.Close())
-	return server.Listener.Addr().String()
 }
 
 func startProvider(t *testing.T, life time.Duration, origins []string) (issuer string) {

@@ -19,19 +19,13 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/steadycast/steadycast/client"
+	"github.com/steadycast/steadycast/internal/camera/cameratest"
 	"github.com/steadycast/steadycast/internal/protocol/token"
 	"github.com/steadycast/steadycast/lab/testcard"
 )
 
 // As in a numberedFilm.
 const filmFrames, filmInterval = 60, time.Second / 15
-
-func freePort(t *testing.T) string {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer free.Close()
-	return free.Addr().String()
-}
 
 // flyWithKLV runs the agent as mast, on MPEG-TS whose KLV gives each picture's number. It returns where telemetry may be posted.
 func (r relay) flyWithKLV(flags ...string) string {
@@ -42,7 +36,7 @@ func (r relay) flyWithKLV(flags ...string) string {
 	source, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { source.Close() })
-	posts, tokenFile := "http://"+freePort(t), filepath.Join(t.TempDir(), "token")
+	posts, tokenFile := "http://"+cameratest.FreeAddress(), filepath.Join(t.TempDir(), "token")
 	must(t, os.WriteFile(tokenFile, []byte(r.token(token.Everything, time.Hour)), 0o600))
 	runBeside(t, filepath.Join(binaries, "steadycast"), append([]string{"camera", "--name=mast", "--relay", r.url, "--token-file", tokenFile, "--telemetry", posts, "tcp://" + source.Addr().String()}, flags...)...)
 	go func() {

@@ -58,7 +58,7 @@ func Background(t *testing.T, f func(context.Context)) {
 // FreeAddress returns one that no other test is given, nor the port after it, which RTCP may take.
 // It does not listen to find out: an ffmpeg that is being started meanwhile would hold that socket for a moment longer.
 func FreeAddress() string {
-	lastPort.CompareAndSwap(0, int32(10_000+os.Getpid()%8*500))
+	lastPort.CompareAndSwap(0, int32(10_100+os.Getpid()%8*500)) // browsers refuse 10080
 	for {
 		address := fmt.Sprint("127.0.0.1:", lastPort.Add(2))
 		taken, err := net.Dial("tcp", address)

@@ -34,3 +34,4 @@ Each was checked by a model that had not made the change, in an independent test
 | `TestInALargeFleetACameraLooksAtAllRelaysSeldom…` | It reads a counter of looks | The same | The same limits, but it trusts the product's own count |
 | `TestWhenEachOfManyClientsDialsItsNextStandby`, `TestAKindAlwaysGivesTheSameCases`, `TestARecordingSurvivesItsText`; `BenchmarkSaveWithNoNews` | More cases. The benchmark is replaced | The same | Stricter |
 | The simulator's loops | They hold only what shared work names | The same | No kinder than before. Waiting for a stalled loop still costs nothing there |
+| `startWorkplace`, and the telemetry ports of `web`'s tests | CI once found a relay's port taken: it had been one of the kernel's choosing, let go before the relay began. They now come from `cameratest.FreeAddress`, below those that the kernel hands out, which now begins above a port that browsers refuse | Nobody | No assertion changed |
